@@ -244,7 +244,7 @@ func (a *archiver) prepareWindow(log unarchivedLog, r rangeset.Range) *window {
 		if e.builder != nil || len(damage) > 0 && !log.committed.excludes(damage[0].Start) {
 			return nil
 		}
-		view := e.view()
+		view := a.newView(e)
 		view.Requester.Class = diskqueue.Archive
 		found.sources = append(found.sources, view)
 	}

@@ -2,74 +2,86 @@ package storage_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// writeBlobs stores count batches of one blob each, and waits for their index.
-func (m *machine) writeBlobs(count, sizeBytes int) (batches []*batch.Batch) {
-	log := cluster.EpochID{Number: 1, Checksum: 1}
-	var offset uint64
-	for number := range count {
-		item := batch.Item{
-			Record:  record.Record{Kind: record.KindAppend, Name: "file", Offset: uint64(number * sizeBytes), Length: uint64(sizeBytes)},
-			Payload: bytes.Repeat([]byte{byte(number + 1)}, sizeBytes),
-		}
-		item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
-		b, _ := batch.Build(batch.Header{Log: log, Offset: offset}, []batch.Item{item})
-		m.check(m.Write([]*batch.Batch{b}))
-		batches = append(batches, b)
-		offset = b.Range().End
+// newImitableLog returns a log of three batches. The third block of the second one is a valid batch for its position.
+func newImitableLog(t *testing.T) (log *modelLog, enclosing rangeset.Range) {
+	log, sample := newFilledLog(1, 1, 'a'), newFilledLog(1, 1, 'a')
+	forged, _ := batch.Build(batch.Header{Log: log.id, Offset: log.length() + 2*batch.Alignment}, nil)
+	payload := make([]byte, 4*batch.Alignment)
+	copy(payload[forged.Offset-sample.addBlob(payload, 0).Entries[0].Location.Position:], forged.Bytes)
+	enclosing = log.addBlob(payload, 0).Range()
+	if actual := bytes.Index(log.data, forged.Bytes); actual != int(forged.Offset) {
+		t.Fatalf("the imitation is at offset %d, expected %d", actual, forged.Offset)
 	}
-	m.CloseSegments(log)
-	waitForBackgroundTasks()
-	return batches
+	log.addBlob(make([]byte, 4*batch.Alignment), 0)
+	return log, enclosing
 }
 
-func TestSegmentOfAnEarlierSizeLimitCountsAsACopy(t *testing.T) {
-	for _, isCataloged := range []bool{true, false} {
-		runMachine(t, 1, func(m *machine) {
-			m.config.SegmentBytes = 64 << 20
-			m.start()
-			last := m.writeBlobs(4, 4<<20)[3]
-			m.kill()
-			if !isCataloged {
-				for _, path := range m.findFiles(`\.idx$|rows$`) {
-					m.disks.Delete(path)
-				}
-			}
-			m.config.SegmentBytes = segmentBytes
-			m.start()
-			copies, err := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, last.Log, last.Range())
-			if err != nil || !bytes.Equal(copies, last.Bytes) {
-				m.t.Errorf("is_cataloged=%t: ReadCopies returned %d bytes and %v, expected the %d of the batch", isCataloged, len(copies), err, len(last.Bytes))
-			}
-		})
-	}
-}
+func allowImitations(cluster.EpochID) bool { return true }
 
-func TestCursorInsideABatchMarksNoDamage(t *testing.T) {
+func TestSalvageResumesOnlyBeyondAmbiguousBatches(t *testing.T) {
+	log, enclosing := newImitableLog(t)
+	// The imitation is followed by the rest of its payload, which is invalid too.
+	for log.length() < enclosing.End+batch.MaxBytes {
+		log.addBlob(make([]byte, 3<<20), 0)
+	}
+	last := log.addBlob([]byte("beyond the gap"), 0).Range()
+	clear(log.data[enclosing.Start:][:batch.SectorBytes])
 	runMachine(t, 1, func(m *machine) {
 		m.start()
-		b := m.writeBlobs(2, 5*batch.Alignment)[0]
-		next, err := m.Verify(diskqueue.Scrub, b.Log, rangeset.Range{Start: 2 * batch.Alignment, End: b.Range().End})
-		if damaged := m.State(b.Log).Damaged; err != nil || next != b.Range().End || len(damaged) > 0 {
-			m.t.Errorf("Verify = %d, %v with damaged ranges %v, expected %d and none", next, err, damaged, b.Range().End)
+		m.SetImitationSource(allowImitations)
+		fetchNoRecords := func(rangeset.Range) protocol.RecordList { return protocol.RecordList{} }
+		m.check(m.SalvageGap(log.id, rangeset.Range{End: log.length()}, newFetch(log.data), fetchNoRecords))
+		if actual, expected := m.State(log.id).Indexed, (rangeset.Set{{End: enclosing.Start}, last}); !slices.Equal(actual, expected) {
+			t.Errorf("indexed = %v, expected %v", actual, expected)
 		}
 	})
 }
 
-func TestDamageThatStartsInsideAnIntactBatchIsCleared(t *testing.T) {
-	runMachine(t, 1, func(m *machine) {
-		m.start()
-		b := m.writeBlobs(2, 5*batch.Alignment)[0]
-		damaged := rangeset.Range{Start: 2 * batch.Alignment, End: b.Range().End}
-		m.ReportDamage(b.Log, damaged)
-		m.check(m.Restore(diskqueue.Repair, b.Log, damaged, newFetch()))
+func TestDamageOfAnIndexedBatchCoversItsImitation(t *testing.T) {
+	log, enclosing := newImitableLog(t)
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.prepareOldLog(log)
+		m.SetImitationSource(allowImitations)
+		m.disks.Overwrite(m.findFiles(`\.log$`)[0], int64(enclosing.Start), make([]byte, batch.SectorBytes))
+		expectDamage := func(step string) {
+			if actual := m.State(log.id).Damaged; !slices.Equal(actual, rangeset.Set{enclosing}) {
+				t.Errorf("damaged after the %s = %v, expected %v", step, actual, enclosing)
+			}
+		}
+		m.verifyLog(log)
+		expectDamage("verification")
+		// The peer's copy lacks the same header.
+		peerData := slices.Clone(log.data)
+		clear(peerData[enclosing.Start:][:batch.SectorBytes])
+		m.disks.Overwrite(m.findFiles(`\.log$`)[0], int64(enclosing.Start), make([]byte, enclosing.Length()))
+		if err := m.Restore(diskqueue.Repair, log.id, enclosing, newFetch(peerData)); err == nil {
+			t.Error("the restore succeeded without a copy of the header")
+		}
+		expectDamage("restore")
+	})
+}
+
+func TestPackWithoutTheMetadataOfABatchListsNoImitation(t *testing.T) {
+	log, enclosing := newImitableLog(t)
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.prepareOldLog(log)
+		m.sealLog()
+		waitForBackgroundTasks()
+		m.SetImitationSource(allowImitations)
+		path := m.findFiles(`\.pack$`)[0]
+		m.disks.Overwrite(path, int64(bytes.Index(m.disks.Content(path), []byte(log.batches[1].Entries[0].Name))), []byte("damage"))
+		if _, end, _ := m.ListRecords(log.id, rangeset.Range{Start: enclosing.Start, End: log.length()}); end != enclosing.End {
+			t.Errorf("the batch without metadata ends at %d, expected %d", end, enclosing.End)
+		}
 	})
 }

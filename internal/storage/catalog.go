@@ -210,6 +210,6 @@ func (s *Store) recatalogExtent(handle *catalog.Handle, e *extent) error {
 		table.removeExtent(e)
 		s.removedExtentCount++
 	})
-	s.adoptBatches([]segment.Slice{view.Slice}, view.End, false)
+	s.adoptBatches([]segment.Slice{view.Slice}, view.End)
 	return nil
 }

@@ -83,7 +83,7 @@ type LogState struct {
 	// PartialPacks are in log order. They are Indexed, but had records which Lookup does not find, so they prove no absence.
 	PartialPacks []PartialPack
 	// Ambiguous holds the batches that a scan did not adopt, because they may be payload bytes of an earlier
-	// batch with an invalid header. Only the part that is not Indexed has a meaning.
+	// batch with an invalid header. Only the part that is not Indexed has a meaning. A gap that starts in it awaits AdoptCorrupt.
 	Ambiguous rangeset.Set
 	// RecordedWatermark is the highest commit watermark seen in a batch header, or the end of a pack if that is higher.
 	RecordedWatermark uint64
@@ -251,8 +251,10 @@ type extentView struct {
 	hasBuilder, hasIncompleteAttempt, isPack bool
 }
 
-func (e *extent) view() extentView {
-	return extentView{segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable()}, e, e.builder != nil, e.hasIncompleteAttempt(), e.isPack}
+// newView needs the mutex.
+func (s *Store) newView(e *extent) extentView {
+	slice := segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable(), Boundaries: extentBoundaries{s}}
+	return extentView{slice, e, e.builder != nil, e.hasIncompleteAttempt(), e.isPack}
 }
 
 // newReader returns the reader for the file format of view's extent. It does no I/O.
@@ -272,7 +274,7 @@ func (s *Store) viewExtent(log cluster.EpochID, offset uint64) (extentView, erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if e := s.logs[log].findExtent(offset); e != nil {
-		return e.view(), nil
+		return s.newView(e), nil
 	}
 	return extentView{}, fmt.Errorf("offset %d of log %v is not stored", offset, log)
 }
@@ -284,7 +286,7 @@ func (s *Store) lockExtent(e *extent) (view extentView, isCurrent bool) {
 		if e.isLocked || e.isOpen {
 			return false
 		}
-		view = e.view()
+		view = s.newView(e)
 		isCurrent = s.logs[e.segment.Log].findExtent(e.Start) == e
 		e.isLocked = isCurrent
 		return true

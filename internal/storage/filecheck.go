@@ -68,7 +68,7 @@ func (s *Store) takePendingExtent(check *diskCheck) *extent {
 func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
 	var view extentView
 	var isWholeFile bool
-	s.withMutex(func() { view, isWholeFile = e.view(), e.isWholeFile })
+	s.withMutex(func() { view, isWholeFile = s.newView(e), e.isWholeFile })
 	view.Requester.Class = diskqueue.Repair
 	switch {
 	case view.Segment.Disk != d || d.IsLost() || s.tasks.IsStopped():

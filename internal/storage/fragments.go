@@ -63,19 +63,16 @@ func (s *Store) ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buff
 
 // AdoptCorrupt makes the batches in r that have valid metadata in a local file Indexed and
 // Damaged, as recovery does for committed batches. Their intact blocks are then readable.
-// It includes the Ambiguous batches, so it is for ranges of which no server has an intact copy.
+// Ambiguous batches stay a gap.
 func (s *Store) AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error {
-	return s.adoptCommitted(log, r, true)
-}
-
-// AdoptUnambiguous is AdoptCorrupt without the batches that stay Ambiguous in a scan from the batch boundary r.Start.
-func (s *Store) AdoptUnambiguous(log cluster.EpochID, r rangeset.Range) error {
-	return s.adoptCommitted(log, r, false)
-}
-
-func (s *Store) adoptCommitted(log cluster.EpochID, r rangeset.Range, adoptsAmbiguous bool) error {
 	table := s.lockLog(log)
 	defer table.writeLock.Release()
+	if s.newImitationFilter(log).MayHaveImitations {
+		// The caller may have found r.Start by a scan. Only the start of its gap is a known boundary.
+		if gaps := s.State(log).Indexed.Gaps(rangeset.Range{End: r.Start}); len(gaps) > 0 && gaps[len(gaps)-1].End == r.Start {
+			r.Start = gaps[len(gaps)-1].Start
+		}
+	}
 	segments, err := s.listCandidateSegments(log, r)
 	var stored []segment.Slice
 	for _, g := range segments {
@@ -84,9 +81,12 @@ func (s *Store) adoptCommitted(log cluster.EpochID, r rangeset.Range, adoptsAmbi
 			stored = append(stored, segment.Slice{Range: part, Segment: g, IsReadable: true})
 		}
 	}
-	s.adoptBatches(stored, r.End, adoptsAmbiguous)
-	if adoptsAmbiguous && err == nil {
-		s.withMutex(func() { table.Ambiguous = table.Ambiguous.Subtract(rangeset.Set{}.Add(r)) })
+	s.adoptBatches(stored, r.End)
+	if err == nil {
+		// A batch at r.Start has been adopted, or has an invalid header.
+		s.withMutex(func() {
+			table.Ambiguous = table.Ambiguous.Subtract(rangeset.Set{{Start: r.Start, End: r.Start + batch.Alignment}})
+		})
 	}
 	return err
 }

@@ -142,7 +142,7 @@ func (a *archiver) findEvictable(log unarchivedLog, r rangeset.Range) extentView
 		return extentView{}
 	}
 	a.closeWriters(func(writer *segmentWriter) bool { return writer.extent == extents[position] })
-	return extents[position].view()
+	return a.newView(extents[position])
 }
 
 // isLogFull reports whether less than an eighth of a segment fits on the log disks.
@@ -186,7 +186,7 @@ func (a *archiver) startPackMove() bool {
 			return !isDelayed && len(e.listDamage()) == 0 && len(a.disks.ListArchive(e.Length())) > 0
 		})
 		if position >= 0 && len(a.listActiveJobs()) == 0 {
-			view = a.misplacedPacks[position].view()
+			view = a.newView(a.misplacedPacks[position])
 		}
 	})
 	if view.extent == nil {

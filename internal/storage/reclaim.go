@@ -218,7 +218,7 @@ func (s *Store) reclaimSegment(unused *unusedSegment, verified verifiedCopies) (
 func (s *Store) isDurableCopy(e *extent) bool {
 	var view extentView
 	isCataloged := func() bool {
-		view = e.view()
+		view = s.newView(e)
 		// A pack that is indexed like a segment has an invalid block, even if its batches can be reproduced.
 		return len(e.listDamage()) == 0 && e.builder == nil && view.isPack == view.Segment.IsPack() && s.catalog.IsReady()
 	}

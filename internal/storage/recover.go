@@ -193,7 +193,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 				needsCheck = needsCheck || end < e.segment.Start+s.config.SegmentBytes+batch.MaxBytes
 			}
 			if needsCheck && slices.Contains(disks, e.segment.Disk) {
-				suspects = append(suspects, e.view())
+				suspects = append(suspects, s.newView(e))
 			}
 		}
 	})
@@ -226,7 +226,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		}
 		stored = append(stored, segment.Slice{Range: r, Segment: files.Segment, IsReadable: true})
 	}
-	s.adoptBatches(stored, s.finalLengths[log], false)
+	s.adoptBatches(stored, s.finalLengths[log])
 }
 
 // clearWholeFile follows a measurement that found the segment of a whole-file extent to be longer than view, as after
@@ -314,8 +314,8 @@ func (s *Store) adoptExtent(handle *catalog.Handle, e *extent, summary *index.Su
 //
 // Intact batches of all files come first, so that a torn write never hides a later,
 // valid copy. Then a committed batch with a damaged payload becomes Indexed and Damaged.
-// Any other damage stays a gap, and so do Ambiguous batches unless adoptsAmbiguous is true.
-func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64, adoptsAmbiguous bool) {
+// Any other damage stays a gap, and so do Ambiguous batches.
+func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
 	for _, isFirstPass := range [...]bool{true, false} {
 		for _, view := range stored {
 			state := s.State(view.Segment.Log)
@@ -324,7 +324,7 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64, ado
 					s.logger.Warn("recovery found invalid log bytes", "path", view.Segment.Path(), "range", view.Range)
 					s.withMutex(func() { s.invalidRanges[view.Segment.Log] = s.invalidRanges[view.Segment.Log].Add(view.Range) })
 				}
-				s.adoptSpans(view, adoptsAmbiguous, func(found segment.Span) bool {
+				s.adoptSpans(view, func(found segment.Span) bool {
 					return found.IsIntact || !isFirstPass && found.End <= max(committedLength, state.RecordedWatermark)
 				})
 			}
@@ -333,20 +333,17 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64, ado
 }
 
 // adoptSpans scans view, and adds an extent for each sequence of accepted batches.
-func (s *Store) adoptSpans(view segment.Slice, adoptsAmbiguous bool, isAccepted func(segment.Span) bool) {
+func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) bool) {
 	s.waitForIndexing()
 	scanner := segment.NewScanner(view)
 	defer scanner.Close()
 	var extents []*extent
-	var watermark, ambiguousEnd uint64
+	var watermark uint64
 	var ambiguous rangeset.Set
+	filter := s.newImitationFilter(view.Segment.Log)
 	for found := range scanner.ScanRange(view.Range) {
-		isAmbiguous := found.Start < ambiguousEnd
-		// An imitation with an invalid payload can extend across a later header.
-		mayHideHeader := found.Batch == nil || isAmbiguous && !found.IsIntact
-		if mayHideHeader && !adoptsAmbiguous && s.mayHaveImitations != nil && s.mayHaveImitations(view.Segment.Log) {
-			ambiguousEnd = found.End + batch.MaxBytes
-		}
+		isAmbiguous := filter.IsAmbiguous(found.Start)
+		filter.Advance(found.Range, found.Batch != nil, found.IsIntact)
 		if found.Batch == nil {
 			continue
 		}

@@ -172,7 +172,7 @@ func (s *Store) splitExtent(log cluster.EpochID, offset uint64, committed Commit
 		return err
 	}
 	defer s.unlockExtents(locked)
-	s.withMutex(func() { view = locked[0].view() })
+	s.withMutex(func() { view = s.newView(locked[0].extent) })
 	view.Requester.Class = diskqueue.Archive
 	var parts []summarizedExtent
 	for _, r := range [...]rangeset.Range{{Start: view.Start, End: offset}, {Start: offset, End: view.End}} {

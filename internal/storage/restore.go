@@ -203,7 +203,7 @@ func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 		return r.fetched
 	}
 	if len(copies) == 1 {
-		return []segment.Span{local}
+		return []segment.Span{r.extendToBoundary(local)}
 	}
 	// The damage ends where any copy has the next batch.
 	for _, data := range copies {
@@ -213,6 +213,7 @@ func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 			}
 		}
 	}
+	local = r.extendToBoundary(local)
 	merged := r.mergePartially(local.Range, copies, storedCount)
 	if merged == nil {
 		return []segment.Span{{Range: local.Range}}

@@ -62,7 +62,7 @@ func (s *Store) SalvageGap(log cluster.EpochID, gap rangeset.Range, fetch Fetch,
 }
 
 // salvagePrefix stores about transferBytes as one extent, up to the first span whose records are unknown.
-// It returns the offset after that span.
+// It returns the offset after that span, and after the ambiguous batches that follow it.
 func (r *restorer) salvagePrefix() (next uint64, err error) {
 	s := r.store
 	target := r.view.Segment
@@ -75,6 +75,7 @@ func (r *restorer) salvagePrefix() (next uint64, err error) {
 		for _, found := range r.obtainSpans(next) {
 			next = found.End
 			if found.Batch == nil {
+				next = r.skipAmbiguousSpans(found.Range)
 				break
 			}
 			data = append(data, found.Batch.Bytes...)

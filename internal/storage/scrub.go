@@ -51,7 +51,7 @@ func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
 	s.withMutex(func() {
 		extents := s.logs[request.Log].listExtentsFrom(request.Cursor.Offset)
 		if position := slices.IndexFunc(extents, func(e *extent) bool { return e.segment.Disk.ID == request.DiskID }); position >= 0 {
-			view = extents[position].view()
+			view = s.newView(extents[position])
 		}
 	})
 	start := max(request.Cursor.Offset, view.Start)

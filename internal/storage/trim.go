@@ -52,7 +52,7 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 		s.withMutex(func() {
 			for _, e := range s.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: end}) {
 				if e.segment == g && e.builder == nil {
-					cataloged = append(cataloged, e.view())
+					cataloged = append(cataloged, s.newView(e))
 				}
 				if e.segment == g {
 					last = e

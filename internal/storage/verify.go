@@ -16,7 +16,7 @@ func (s *Store) Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Ra
 		var view extentView
 		s.withMutex(func() {
 			if extents := s.logs[log].listExtentsFrom(next); len(extents) > 0 {
-				view = extents[0].view()
+				view = s.newView(extents[0])
 			}
 		})
 		if view.extent == nil || view.Start >= r.End {

@@ -165,7 +165,7 @@ func (f *Finder) explainMissingProof(chainID uint32, search *Search, losses []*p
 		failure.HasUnidentifiedLoss = true
 		return failure
 	}
-	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 {
+	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 && !hasAwaitedHeader(responses) {
 		return protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", chainID, lost.Ranges[0], lost.Epoch)
 	}
 	return protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
@@ -228,6 +228,7 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 		health := f.Store.Health()
 		response.Gaps, response.Waived = f.findGaps(history, request)
 		response.HasAllDisks = health.HasAllDisks && !health.HasUninstalledPack && !f.hasUnconfirmedGap(history, response.Gaps)
+		response.AwaitedHeaders = f.listAwaitedHeaders(history, response.Gaps)
 	}
 	var err error
 	response.Entries, err = f.queryStore(requester, history, request)

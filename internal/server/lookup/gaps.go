@@ -144,7 +144,7 @@ func (f *Finder) hasUnconfirmedGap(history *cluster.History, gaps []protocol.Log
 		awaitsSalvage := func(partial storage.PartialPack) bool {
 			return partial.Digest == nil && slices.ContainsFunc(gap.Ranges, partial.Overlaps)
 		}
-		return slices.ContainsFunc(state.PartialPacks, awaitsSalvage) || len(state.Ambiguous.Intersect(gap.Ranges)) > 0
+		return slices.ContainsFunc(state.PartialPacks, awaitsSalvage) || awaitsAdoption(state.Ambiguous, gap.Ranges)
 	})
 }
 

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -26,8 +27,9 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 		log := p.base.History.FindID(open.Epoch)
 		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{
 			Log: log, Ranges: ranges, Sources: sources, CorrectsBits: open.IsFinal(),
-			StopsAtInvalidMetadata: !open.IsFinal() && p.base.History.Find(open.Epoch).MayHaveImitations(),
+			MayHaveImitations: p.base.History.Find(open.Epoch).MayHaveImitations(), UnprovenStarts: p.listUnprovenStarts(ranges, log, logIndex),
 		})
+		own.Logs[logIndex].Ambiguous = merged.Ambiguous
 		// No recovery has indexed the damaged batches whose only commit record was merged.
 		committed := rangeset.Range{Start: p.findHighestWatermark(logIndex), End: merged.Watermark}
 		if committed.Start < committed.End {
@@ -47,6 +49,20 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 			}
 		}
 	}
+}
+
+// listUnprovenStarts returns the starts of ranges that follow no known batch. A report starts at its watermark, which an imitation may have stated.
+func (p *proposal) listUnprovenStarts(ranges rangeset.Set, log cluster.EpochID, logIndex int) (starts []uint64) {
+	known := slices.Clone(p.Store.State(log).Indexed)
+	for _, report := range p.reports {
+		known = append(known, report.Logs[logIndex].Held...)
+	}
+	for _, r := range ranges {
+		if r.Start > 0 && !slices.ContainsFunc(known, func(batches rangeset.Range) bool { return batches.End == r.Start }) {
+			starts = append(starts, r.Start)
+		}
+	}
+	return starts
 }
 
 func (p *proposal) findHighestWatermark(logIndex int) (watermark uint64) {

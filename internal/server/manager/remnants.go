@@ -48,7 +48,7 @@ func (p *proposal) mergeRemnants() {
 		ranges := shared.Intersect(visible).Subtract(p.Store.State(log).Indexed)
 		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{
 			Log: log, Ranges: ranges, Sources: sources,
-			StopsAtInvalidMetadata: len(p.Store.State(log).Ambiguous.Intersect(ranges)) > 0,
+			MayHaveImitations: p.base.History.Find(log.Number).MayHaveImitations(),
 		})
 		if len(merged.Held) > 0 || err != nil {
 			p.Logger.Warn("batches of a sealed log merged from damaged copies", "epoch", log.Number, "ranges", merged.Held, "error", err)

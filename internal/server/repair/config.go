@@ -92,7 +92,6 @@ type LogWriter interface {
 	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
 	Patch(log cluster.EpochID, batchRange rangeset.Range, position uint64, data []byte) error
 	AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error
-	AdoptUnambiguous(log cluster.EpochID, r rangeset.Range) error
 }
 
 // Epochs provides the history, which decides what is visible. See epoch.Tracker.

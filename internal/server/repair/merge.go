@@ -33,19 +33,23 @@ type FragmentSource struct {
 // MergeRequest names the batches that MergeFragments reconstructs.
 type MergeRequest struct {
 	Log cluster.EpochID
-	// Ranges start at batch boundaries.
+	// Ranges start at batch boundaries, except at UnprovenStarts.
 	Ranges  rangeset.Set
 	Sources []FragmentSource
 	// CorrectsBits allows the correction of a single flipped bit, for a log of which no further copy can appear.
 	CorrectsBits bool
-	// StopsAtInvalidMetadata ends each range at a batch of unknown length, whose payload may imitate further batches.
-	StopsAtInvalidMetadata bool
+	// MayHaveImitations is that of the log. No ambiguous batch is then stored.
+	MayHaveImitations bool
+	// UnprovenStarts holds the starts of those Ranges that may be inside a batch.
+	UnprovenStarts []uint64
 }
 
 // MergeResult is what MergeFragments has reconstructed.
 type MergeResult struct {
 	// Held holds the ranges that this server has stored.
 	Held rangeset.Set
+	// Ambiguous holds the valid batches that may be part of a payload. See batch.ImitationFilter.
+	Ambiguous rangeset.Set
 	// Watermark is the highest one in a header with valid metadata, whatever the state of its payloads.
 	Watermark uint64
 }
@@ -54,6 +58,10 @@ type MergeResult struct {
 func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err error) {
 	log, sources := request.Log, request.Sources
 	for _, remaining := range request.Ranges {
+		filter := batch.ImitationFilter{MayHaveImitations: request.MayHaveImitations}
+		if slices.Contains(request.UnprovenStarts, remaining.Start) {
+			filter.Advance(rangeset.Range{End: remaining.Start}, false, false)
+		}
 		for !remaining.IsEmpty() {
 			window := rangeset.Range{Start: remaining.Start, End: min(remaining.Start+mergeWindowBytes, remaining.End)}
 			platform.RunParallel(r.Runtime, len(sources), len(sources), func(index int) { r.fetchCopies(&sources[index], log, window) })
@@ -62,7 +70,7 @@ func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err
 				window.End -= batch.MaxBytes
 			}
 			var batches []*batch.Batch
-			batches, remaining.Start = request.mergeWindow(window, remaining.End, &merged.Watermark)
+			batches, remaining.Start = request.mergeWindow(window, &filter, &merged)
 			for _, run := range splitConsecutive(batches) {
 				if err := r.Store.WriteIntoMargin(run); err != nil {
 					return merged, err
@@ -75,12 +83,13 @@ func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err
 }
 
 // mergeWindow returns the batches that start in window and can be merged, and the offset that follows the window's last batch.
-// It raises watermark to that of each valid header. If StopsAtInvalidMetadata applies, the offset is rangeEnd.
-func (m MergeRequest) mergeWindow(window rangeset.Range, rangeEnd uint64, watermark *uint64) (batches []*batch.Batch, offset uint64) {
+// It updates result.Watermark and result.Ambiguous.
+func (m MergeRequest) mergeWindow(window rangeset.Range, filter *batch.ImitationFilter, result *MergeResult) (batches []*batch.Batch, offset uint64) {
 	log, sources := m.Log, m.Sources
 	for offset = window.Start; offset < window.End; {
 		copies, length := listCopies(sources, -1), 0
 		if len(copies) == 0 {
+			filter.Advance(rangeset.Range{Start: offset, End: window.End}, false, false)
 			return batches, window.End
 		}
 		if m.CorrectsBits {
@@ -88,16 +97,19 @@ func (m MergeRequest) mergeWindow(window rangeset.Range, rangeEnd uint64, waterm
 		}
 		// The garbage collector frees a merged batch.
 		if b, _, err := batch.Merge(copies, log, offset); err == nil {
-			batches, length = append(batches, b), len(b.Bytes)
-			*watermark = max(*watermark, b.Watermark)
+			length = len(b.Bytes)
+			result.Watermark = max(result.Watermark, b.Watermark)
+			if filter.IsAmbiguous(offset) {
+				result.Ambiguous = result.Ambiguous.Add(b.Range())
+			} else {
+				batches = append(batches, b)
+			}
 		} else {
 			damage := batch.LocateDamage(copies, log, offset)
 			length = damage.Length
-			*watermark = max(*watermark, damage.Watermark)
+			result.Watermark = max(result.Watermark, damage.Watermark)
 			markCorruptCopies(sources, damage, offset)
-			if m.StopsAtInvalidMetadata && !damage.HasMetadata() {
-				return batches, rangeEnd
-			}
+			filter.Advance(rangeset.Range{Start: offset, End: offset + uint64(length)}, damage.HasMetadata(), false)
 		}
 		for index := range sources {
 			sources[index].skipBytes(length)

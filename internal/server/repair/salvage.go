@@ -229,19 +229,10 @@ func (a *salvageAttempt) listAmbiguousGaps() rangeset.Set {
 	return slices.DeleteFunc(slices.Clone(a.listGaps(a.unheld)), func(gap rangeset.Range) bool { return !slices.ContainsFunc(ambiguous, gap.Overlaps) })
 }
 
-// resolveAmbiguousBatches adopts the ambiguous batches that follow a repaired one. It adopts those
-// after an invalid header only if every peer has reported that it lacks that header's batch too.
+// resolveAmbiguousBatches adopts the ambiguous batches that follow a repaired one.
 func (a *salvageAttempt) resolveAmbiguousBatches() (err error) {
 	for _, gap := range a.listAmbiguousGaps() {
-		err = errors.Join(err, a.Store.AdoptUnambiguous(a.log, gap))
-	}
-	if len(a.reports) < a.peerCount {
-		return err
-	}
-	for _, gap := range a.listAmbiguousGaps() {
-		if a.listOffered().ContiguousEnd(gap.Start) == gap.Start {
-			err = errors.Join(err, a.Store.AdoptCorrupt(a.log, gap))
-		}
+		err = errors.Join(err, a.Store.AdoptCorrupt(a.log, gap))
 	}
 	return err
 }

@@ -96,13 +96,14 @@ func findCorruptRanges(epoch *cluster.Projection, chain *cluster.Chain, reports 
 func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
 	var resolution Resolution
 	for index, seal := range ListOpenSeals(history) {
-		var held, corrupt rangeset.Set
+		var held, corrupt, ambiguous rangeset.Set
 		hasWitness := false
 		heard := map[string]rangeset.Set{}
 		epoch := history.Find(seal.Epoch)
 		for _, report := range reports {
 			log := report.Logs[index]
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
+			ambiguous = ambiguous.Union(log.Ambiguous)
 			seal.Length = max(seal.Length, log.Watermark)
 			if report.HasAllDisks {
 				heard[report.Name] = addFragments(log.Held, log.Fragments)
@@ -123,8 +124,8 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			if hasWitness {
 				seal.PendingMembers, seal.BeyondGap, seal.EmptiedMembers = nil, nil, nil
 			} else if seal.IsFinal() {
-				// No further copy can appear, so the log now extends across the corrupt batches.
-				corrupt = findCorruptRanges(epoch, chain, reports, index).Subtract(held)
+				// No further copy can appear, so the log now extends across the corrupt batches, and those that may be payload bytes.
+				corrupt = findCorruptRanges(epoch, chain, reports, index).Union(ambiguous).Subtract(held)
 				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
 				seal.Length = extension.End
 			}

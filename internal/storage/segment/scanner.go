@@ -28,6 +28,14 @@ type Slice struct {
 	IsReadable bool
 	// Requester schedules the reads. A Scanner uses only its class, so that it never takes a refusal for damage.
 	Requester diskqueue.Requester
+	// Boundaries is nil if the range has no index.
+	Boundaries BoundaryFinder
+}
+
+// BoundaryFinder tells a scan where to resume after invalid metadata.
+type BoundaryFinder interface {
+	// FindBoundary returns offset, unless a batch there may be part of a payload. It then returns a later batch boundary.
+	FindBoundary(scanned Slice, offset uint64) uint64
 }
 
 // Scanner reads a segment from the device and divides it into batches and damage.
@@ -158,7 +166,18 @@ func (c *Scanner) Scan(offset, limit uint64) Span {
 	for end < limit && (c.file == nil || c.decodeMetadata(end) == nil) {
 		end += batch.Alignment
 	}
+	if c.file != nil && end < c.view.End && c.view.Boundaries != nil && c.decodeMetadata(end) != nil {
+		end = c.FindBoundary(end)
+	}
 	return Span{Range: rangeset.Range{Start: offset, End: end}}
+}
+
+// FindBoundary returns where damage ends that reaches offset.
+func (c *Scanner) FindBoundary(offset uint64) uint64 {
+	if c.view.Boundaries == nil || offset >= c.view.End {
+		return offset
+	}
+	return min(c.view.Boundaries.FindBoundary(c.view, offset), c.view.End)
 }
 
 // FindBatchStart returns the start of the batch with valid metadata that contains the aligned offset, or else offset.

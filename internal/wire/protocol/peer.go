@@ -136,6 +136,8 @@ type LogReport struct {
 	// Corrupt is set by the proposer. It holds the batches in Fragments that cannot be
 	// merged, and whose damage on this server is not that of a torn write.
 	Corrupt rangeset.Set `json:"-"`
+	// Ambiguous is set in the proposer's own report. It holds the valid batches in all Fragments that may be part of a payload.
+	Ambiguous rangeset.Set `json:"-"`
 }
 
 // Fragment is a log range that one segment file stores, torn or damaged. It starts at a batch boundary.
@@ -236,6 +238,8 @@ type LookupRequest struct {
 // absence only if every log that could hold the record is covered.
 type LookupResponse struct {
 	Entries []record.Entry `json:"entries,omitempty"`
+	// AwaitedHeaders are the starts of those Gaps in which the server stores ambiguous batches. See batch.ImitationFilter.
+	AwaitedHeaders []LogPosition `json:"awaited_headers,omitempty"`
 	// Gaps are the visible log ranges that the index does not cover.
 	Gaps        []LogRanges `json:"gaps,omitempty"`
 	HasAllDisks bool        `json:"has_all_disks"`
