@@ -1,7 +1,5 @@
 package main
 
-var imitatedWatermarkTest = testID{"test/rules", "TestSealThatStartsAtAnImitationDoesNotAdoptIt"}
-
 // Mutants of the scans of logs in which a payload may be a valid batch.
 var _ = registerMutants([]mutant{
 	{"R15", "A scan adopts an ambiguous batch", testID{"test/rules", "TestImitationAfterAHeaderThatIsLostEverywhereStaysAGap"}, []edit{
@@ -10,10 +8,13 @@ var _ = registerMutants([]mutant{
 	{"R15", "A seal merges an ambiguous batch", testID{"test/rules", "TestFinalSealExtendsAcrossAmbiguousBatchesWithoutACommitRecord"}, []edit{
 		{"server/repair/merge.go", "if filter.IsAmbiguous(offset) {", "if false {"},
 	}},
+	{"R15", "A merge takes an unproven start for a boundary", testID{"internal/server/repair", "TestMergeFromAnUnprovenStartStoresNoAmbiguousBatch"}, []edit{
+		{"server/repair/merge.go", "filter.Advance(rangeset.Range{End: remaining.Start}, false, false)", ""},
+	}},
 	{"R12", "A final seal ends before an ambiguous batch", testID{"test/rules", "TestFinalSealExtendsAcrossAmbiguousBatchesWithoutACommitRecord"}, []edit{
 		{"server/seal/seal.go", ".Union(ambiguous)", ""},
 	}},
-	{"R15", "An adoption starts at an imitation", imitatedWatermarkTest, []edit{
+	{"R15", "An adoption starts at an imitation", testID{"test/rules", "TestSealThatStartsAtAnImitationDoesNotAdoptIt"}, []edit{
 		{"storage/fragments.go", "r.Start = gaps[len(gaps)-1].Start", "_ = gaps"},
 	}},
 	{"R15", "A salvage stores an ambiguous batch", testID{"internal/storage", "TestSalvageResumesOnlyBeyondAmbiguousBatches"}, []edit{
