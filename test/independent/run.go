@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -39,12 +40,17 @@ func defineRunCommand(flags *flag.FlagSet) func(context.Context, io.Writer) erro
 		if err != nil {
 			return err
 		}
-		return checkFiles(checkOptions{
-			historyPaths:  []string{run.joinPath(loadHistoryName), run.joinPath(faultHistoryName), run.joinPath(readBackHistoryName)},
-			faultLogPaths: []string{run.joinPath(faultLogName)},
-			maxViolations: defaultMaxViolations,
-		}, output)
+		return run.check(output)
 	}
+}
+
+// check examines the histories of the run, and those in its directory that are called otherNames.
+func (r localRun) check(output io.Writer, otherNames ...string) error {
+	options := checkOptions{faultLogPaths: []string{r.joinPath(faultLogName)}, maxViolations: defaultMaxViolations}
+	for _, name := range append(otherNames, loadHistoryName, faultHistoryName, readBackHistoryName) {
+		options.historyPaths = append(options.historyPaths, r.joinPath(name))
+	}
+	return checkFiles(options, output)
 }
 
 func (r localRun) joinPath(name string) string {
@@ -56,7 +62,15 @@ func (r localRun) record(ctx context.Context, cluster *faults.Cluster) error {
 	if err := cluster.AddServerFlags(r.serverFlags); err != nil {
 		return err
 	}
+	if err := r.recordFaultsUnderLoad(ctx, cluster); err != nil {
+		return err
+	}
+	return recordReadBack(ctx, cluster.NewTarget(defaultNamespace), r.joinPath(readBackHistoryName))
+}
+
+func (r localRun) recordFaultsUnderLoad(ctx context.Context, cluster *faults.Cluster) error {
 	r.load.Target = cluster.NewTarget(defaultNamespace)
+	r.load.Target.Binary = cmp.Or(r.faults.UpgradeBinary, r.load.Target.Binary)
 	r.faults.Seed = r.load.Seed
 	r.faults.Namespace = defaultNamespace
 	loadContext, stopLoad := context.WithCancel(ctx)
@@ -66,8 +80,5 @@ func (r localRun) record(ctx context.Context, cluster *faults.Cluster) error {
 		defer stopLoad()
 		faultErr = recordFaults(ctx, cluster, r.faults, r.joinPath(faultLogName), r.joinPath(faultHistoryName))
 	})
-	if err := errors.Join(loadErr, faultErr); err != nil {
-		return err
-	}
-	return recordReadBack(ctx, r.load.Target, r.joinPath(readBackHistoryName))
+	return errors.Join(loadErr, faultErr)
 }

@@ -13,7 +13,7 @@ const (
 	// commitTimeout is below the head's wait for a direct watermark.
 	commitTimeout = 40 * time.Millisecond
 
-	// A server refuses unknownStreamKind as an earlier release refuses any kind.
+	// A server refuses a stream of unknownStreamKind.
 	streamKindIndex   = 16
 	unknownStreamKind = 255
 )

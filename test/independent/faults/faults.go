@@ -30,6 +30,8 @@ type Options struct {
 	EpisodeNames []string
 	// BurstBytes is the total payload of one overload.
 	BurstBytes int64
+	// UpgradeBinary, unless empty, replaces the cluster's release host by host. The episodes then run between the hosts, and Duration is ignored.
+	UpgradeBinary string
 }
 
 // injector is the state that an episode works with.
@@ -68,9 +70,13 @@ func Run(ctx context.Context, cluster *Cluster, options Options, faults *history
 	if err != nil {
 		return err
 	}
+	listOrder := random.Perm
+	if options.UpgradeBinary != "" {
+		selected, listOrder, options.Duration = planUpgrade(options.UpgradeBinary, selected), listIndexes, 0
+	}
 	deadline := time.Now().Add(options.Duration)
 	for {
-		for _, index := range random.Perm(len(selected)) {
+		for _, index := range listOrder(len(selected)) {
 			if options.Duration > 0 && time.Now().After(deadline) {
 				return nil
 			}
@@ -84,6 +90,13 @@ func Run(ctx context.Context, cluster *Cluster, options Options, faults *history
 			return nil
 		}
 	}
+}
+
+func listIndexes(count int) (indexes []int) {
+	for index := range count {
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
 func (i *injector) runEpisode(ctx context.Context, selected episode) (*history.Fault, error) {

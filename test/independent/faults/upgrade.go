@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/client"
+)
+
+// UpgradeEpisodeName is the name of the fault during which one host is drained and upgraded.
+const UpgradeEpisodeName = "upgrade-host"
+
+// hostCount is the number of servers of a chain. Each host has one of every chain, and one registry node.
+const hostCount = 3
+
+// planUpgrade returns the runbook's upgrade of each host to binary. The episodes of mixed run after each host
+// but the last, while releases are mixed. At the end the map excludes the old release, and every node restarts.
+func planUpgrade(binary string, mixed []episode) (plan []episode) {
+	for host := range hostCount {
+		plan = append(plan, episode{name: UpgradeEpisodeName, inject: func(i *injector, ctx context.Context) error { return i.upgradeHost(ctx, host, binary) }})
+		if host < hostCount-1 {
+			plan = append(plan, episode{name: "refused-format", inject: (*injector).expectFormatRefusal, isLoadOnly: true})
+			plan = append(plan, mixed...)
+		}
+	}
+	return append(plan, episode{name: "raise-format", inject: (*injector).raiseFormat}, episode{name: "kill-cluster", inject: (*injector).killCluster})
+}
+
+// upgradeHost drains with the old command, and undrains with the new one.
+func (i *injector) upgradeHost(ctx context.Context, host int, binary string) error {
+	var upgraded []*node
+	var names []string
+	for index, server := range i.cluster.listNodes("server") {
+		if index%hostCount == host {
+			upgraded, names = append(upgraded, server), append(names, server.Name)
+		}
+	}
+	if registryNodes := i.cluster.listNodes("registry"); host < len(registryNodes) {
+		upgraded = append(upgraded, registryNodes[host])
+	}
+	if _, err := i.target.RunCommand(ctx, nil, slices.Concat([]string{"admin", "drain"}, names)...); err != nil {
+		return fmt.Errorf("drain servers=%q: %w", names, err)
+	}
+	err := i.restartNodes(ctx, upgraded, func(target *node) error {
+		target.Command[0] = binary
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	newTarget := i.target
+	newTarget.Binary = binary
+	if _, err := newTarget.RunCommand(ctx, nil, slices.Concat([]string{"admin", "undrain"}, names)...); err != nil {
+		return fmt.Errorf("undrain servers=%q: %w", names, err)
+	}
+	return nil
+}
+
+// changeFormat gives the map the newest format that any server reads.
+func (i *injector) changeFormat(ctx context.Context) error {
+	status, err := i.session.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := i.session.Client.ClusterMap(ctx)
+	if err != nil {
+		return err
+	}
+	next := current.Next()
+	for _, server := range status.Servers {
+		next.MinimumFormat = max(next.MinimumFormat, server.MapFormat)
+	}
+	return i.session.Client.ChangeClusterMap(ctx, next)
+}
+
+func (i *injector) expectFormatRefusal(ctx context.Context) error {
+	return waitUntil(ctx, recoveryTimeout, func() error {
+		if err := i.changeFormat(ctx); !errors.Is(err, client.ErrInvalidArgument) {
+			return fmt.Errorf("the change of the map's format beside old servers returned %v, expected invalid_argument", err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
+}
+
+// raiseFormat also checks that the old command can no longer change the map.
+func (i *injector) raiseFormat(ctx context.Context) error {
+	if err := waitUntil(ctx, recoveryTimeout, func() error { return i.changeFormat(ctx) }); err != nil {
+		return err
+	}
+	if _, err := i.target.RunCommand(ctx, nil, "admin", "set-weight", "0", "0.5"); err == nil || !strings.Contains(err.Error(), "format") {
+		return fmt.Errorf("the old command's change of the map returned %v, expected a refusal of its format", err) //nolint:errorlint // It may be nil.
+	}
+	return nil
+}
