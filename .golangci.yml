@@ -147,5 +147,5 @@ issues:
   max-issues-per-linter: 0
   max-same-issues: 0
 run:
-  build-tags: [exclusive, knownbugs, tools]
+  build-tags: [exclusive, knownbugs, tools, upgrade]
   allow-parallel-runners: true

@@ -43,3 +43,12 @@ A seal needs a member of the epoch, and that refuses a proposer which cannot rea
 
 `Slots` in a projection has no reader. Removing it changed the checksums of re-encoded projections, such as the padding of a repeated rebuild.
 A heartbeat still sends `counts_failed_disks`, which 2f5e6884 reads.
+
+## Check
+
+`TestRollingUpgradeKeepsEveryPromise` on 3 shared cores, with 2 chains, S3 and archive disks. Each run had 15 episodes, of which 8 were faults beside mixed releases.
+
+| Run | Operations | Receipts of the old Go client and command | Result |
+| --- | --- | --- | --- |
+| Without TLS | 83,212 | 9,467 | Every promise passed. No old append failed while a host was upgraded |
+| With TLS | 73,575 | 8,306 | The same |

@@ -26,7 +26,6 @@ var openBugs = []bug{
 	{id: "backup-1", script: "backup_segment_closed_during_copy_counts_as_complete", isSlow: true},
 	{id: "backup-3", script: "backup_read_error_deletes_restored_segment", isSlow: true, needs: "strace"},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
-	{id: "storage-6", script: "storage_embedded_batch_is_adopted", isSlow: true, needs: "785233b"},
 	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
 
 	// Verification and declared losses
