@@ -20,7 +20,7 @@ var _ = registerMutants([]mutant{
 		{"base/checksum/bitflip.go", "change == syndrome", "false && change == syndrome"},
 	}},
 	{"R11", "The intact blocks of a corrupt batch are not served", nameScript("TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten"), []edit{
-		{"storage/fragments.go", "s.adoptBatches(stored, r.End,", "s.adoptBatches(stored, 0,"},
+		{"storage/fragments.go", "s.adoptBatches(stored, r.End)", "s.adoptBatches(stored, 0)"},
 	}},
 	{"R11", "A sector of zeros counts as corruption", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
 		{"format/batch/damage.go", "return bytes.Count(", "return false && bytes.Count("},

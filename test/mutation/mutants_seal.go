@@ -50,7 +50,7 @@ var _ = registerMutants([]mutant{
 		{"server/seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", ""},
 	}},
 	{"R11", "The seal forgets its provisional length", testID{"internal/server/seal", "TestResolve"}, []edit{
-		{"server/seal/seal.go", "var held, corrupt rangeset.Set", "var held, corrupt rangeset.Set; seal.Length = 0"},
+		{"server/seal/seal.go", "var held, corrupt, ambiguous rangeset.Set", "var held, corrupt, ambiguous rangeset.Set; seal.Length = 0"},
 	}},
 	{"R11", "The seal extends across a gap", testID{"internal/server/seal", "TestResolve"}, []edit{
 		{"server/seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "for _, part := range held { extension.End = max(extension.End, part.End) }"},
