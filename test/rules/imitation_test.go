@@ -135,7 +135,7 @@ func TestImitationAfterAHeaderThatIsLostEverywhereStaysAGap(t *testing.T) {
 		s.sleep(10 * time.Second)
 		s.expectGapAfterFirstBlob(log)
 
-		s.declareCommonLosses(log.id.Number, false)
+		s.declareCommonLosses(log.id.Number, true)
 		s.expectGapAfterFirstBlob(log)
 		s.restartAll()
 		s.waitForFinalSeals()
