@@ -24,6 +24,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -147,7 +148,10 @@ func New(config Config) (*Client, error) {
 	var writer record.Digest
 	binary.LittleEndian.PutUint64(writer[:], runtime.Uint64())
 	binary.LittleEndian.PutUint64(writer[8:], runtime.Uint64())
-	pool := &connectionPool{runtime: runtime, network: network, token: config.Token}
+	pool := &connectionPool{runtime: runtime, network: network, token: config.Token, descriptors: getProcessDescriptors()}
+	if _, _, isInjected := platform.ExtractInjection(config.injection); isInjected {
+		pool.descriptors = &descriptorBudget{limit: math.MaxInt64} // A simulation must not depend on the rest of its process.
+	}
 	topology := newTopology(runtime, pool, slices.Clone(config.Endpoints))
 	if err := topology.pinCluster(config.ClusterID); err != nil {
 		return nil, err
@@ -160,7 +164,7 @@ func New(config Config) (*Client, error) {
 		sequencer:     &sequencer{writer: writer},
 		blobSequencer: new(atomic.Pointer[sequencer]),
 		pending:       &pendingLimit{limitBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)},
-		router:        &router{topology: topology},
+		router:        &router{topology: topology, maxProbeDelay: selectMaxProbeDelay(config.Timeout)},
 		holders:       newHolderHints(),
 		uploads:       newTransferPacer(runtime),
 		downloads:     newTransferPacer(runtime),

@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// minPollDelay is how long a request to a silent or stalled server is in flight before the
-	// client looks for a newer epoch.
-	minPollDelay = 200 * time.Millisecond
+	// minPollDelay is how long a server is silent or stalled before the client looks for a newer epoch. Its
+	// chain removes it much later, and a mere overload must not make every client connect to the other members.
+	minPollDelay = time.Second
+	// firstPollDelay applies while the client knows no epoch, since the server may have been removed long ago.
+	firstPollDelay = 200 * time.Millisecond
 	// The backoff between attempts in one epoch doubles. A newer epoch ends it at once.
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
@@ -44,10 +46,8 @@ type exchange struct {
 	breaker   *circuitBreaker
 	// window is nil unless the request is a write.
 	window *sendWindow
-	// idleTimeout is how long the connection stays open afterwards.
-	idleTimeout time.Duration
-	// An attempt is in flight for probeDelay before its server is probed, and for pollDelay
-	// before a suspected server's chain is polled.
+	// An attempt is in flight for probeDelay before its server is probed. That server is suspected
+	// for pollDelay before its chain is polled.
 	probeDelay, pollDelay time.Duration
 
 	// slot is held during an attempt. The write has waited for it since queueTime.
@@ -88,7 +88,10 @@ func (o *operation) newRoleExchange(chain *chainView, serverRole role, r request
 	timer := o.client.router.getTimer(serverRole)
 	e := exchange{
 		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],
-		idleTimeout: regularIdleTimeout, probeDelay: timer.SelectProbeDelay(sizeBytes), pollDelay: minPollDelay,
+		probeDelay: min(timer.SelectProbeDelay(sizeBytes), o.client.router.maxProbeDelay), pollDelay: minPollDelay,
+	}
+	if chain.projection.Load() == nil {
+		e.pollDelay = firstPollDelay
 	}
 	if requestType == protocol.TypeWrite {
 		e.window = chain.selectWindow(sizeBytes)
@@ -128,8 +131,7 @@ func (e *exchange) finishCall(now time.Time) {
 	e.call = pooledCall{}
 	if e.epoch == 0 {
 		e.progress.settleFailure(false)
-		// The connection stays open briefly, since the request most likely goes there next.
-		body, err := c.pool.finish(call, fallbackIdleTimeout)
+		body, err := c.pool.finish(call, regularIdleTimeout)
 		if err == nil {
 			err = c.topology.acceptResponse(call.conn.address, body)
 		}
@@ -140,7 +142,7 @@ func (e *exchange) finishCall(now time.Time) {
 		}
 		return
 	}
-	body, err := c.pool.finish(call, e.idleTimeout)
+	body, err := c.pool.finish(call, regularIdleTimeout)
 	if err == nil {
 		err = e.request.accept(body)
 	}
@@ -155,8 +157,8 @@ func (e *exchange) finishCall(now time.Time) {
 	e.window.release(&e.slot, latency, now)
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
-	} else if e.window != nil && c.router.recordReceipt(e.chain, e.sizeBytes, latency, now) {
-		c.pool.expire(call.conn, now)
+	} else if e.window != nil {
+		c.router.recordReceipt(e.chain, e.sizeBytes, latency, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)
 	e.isDone = true
@@ -274,7 +276,7 @@ func (e *exchange) wait(wakeTime time.Time) {
 // healthy chain costs no extra connection.
 func (e *exchange) requestProjection() {
 	c := e.operation.client
-	e.call = c.pool.start(c.topology.locateServer(e.chain, e.role), protocol.TypeTopology, c.topology.encodeRequest(0), nil, e.operation.signal)
+	e.call = c.pool.start(c.topology.locateServer(e.chain, e.role), protocol.TypeTopology, c.topology.encodeRequest(0, 0), nil, e.operation.signal)
 }
 
 // startAttempt marks a write as a retry only if an earlier attempt may have been stored,
@@ -319,7 +321,7 @@ func (e *exchange) close() {
 		return
 	}
 	e.call.Cancel()
-	body, err := e.operation.client.pool.finish(e.call, e.idleTimeout)
+	body, err := e.operation.client.pool.finish(e.call, regularIdleTimeout)
 	body.Release()
 	e.call = pooledCall{}
 	e.window.release(&e.slot, 0, time.Time{})

@@ -9,7 +9,7 @@ import (
 
 // movablePollDelay is the poll delay of an append that can move instead. No silent member
 // is removed that soon, and thousands of clients of an overloaded head must not all connect to its chain.
-const movablePollDelay = stallPollDelay
+const movablePollDelay = 4 * time.Second
 
 // firstEpochWait is how long an append polls a chain whose epoch it could not get, before it polls the next.
 const firstEpochWait = 300 * time.Millisecond
@@ -214,9 +214,6 @@ func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {
 	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, isExcluded)
 	added := candidate{f.operation.newExchange(chain, f.request), rank}
 	added.pollDelay = movablePollDelay
-	if rank > 0 {
-		added.idleTimeout = fallbackIdleTimeout
-	}
 	f.candidates = append(f.candidates, added)
 }
 

@@ -28,7 +28,7 @@ func (e *exchange) readFromMembers() (isAnswered bool) {
 		return false
 	}
 	if m.call.Call != nil && m.call.IsDone() {
-		body, err := e.operation.client.pool.finish(m.call, fallbackIdleTimeout)
+		body, err := e.operation.client.pool.finish(m.call, regularIdleTimeout)
 		m.call = pooledCall{}
 		if err == nil && e.request.accept(body) == nil {
 			return true
@@ -61,7 +61,7 @@ func (e *exchange) cancelMemberRead() {
 		return
 	}
 	m.call.Cancel()
-	body, _ := e.operation.client.pool.finish(m.call, fallbackIdleTimeout)
+	body, _ := e.operation.client.pool.finish(m.call, regularIdleTimeout)
 	body.Release()
 	m.call = pooledCall{}
 }

@@ -36,6 +36,7 @@ type mockCluster struct {
 	process    *countingProcess
 	sockets    platform.Network
 	clientHost *network.Host
+	cost       serverCost
 }
 
 // countingProcess counts the tasks that have not ended.
@@ -76,6 +77,8 @@ type mockChain struct {
 	isForgetful bool
 	// incompleteCount is the number of members that lack bytes.
 	incompleteCount int
+	// ignoresAwaitedEpoch is true for servers of release 2f5e6884.
+	ignoresAwaitedEpoch bool
 }
 
 type mockServer struct {
@@ -87,6 +90,8 @@ type mockServer struct {
 	host      *network.Host
 	process   *scheduler.Process
 	transport *transport.Server
+	// staleProjection, if not nil, replaces the chain's in topology responses.
+	staleProjection *cluster.Projection
 }
 
 // runMock runs test once per seed.
@@ -195,7 +200,10 @@ func (s *mockServer) start() {
 	sockets := s.host.Attach(s.process)
 	s.process.Go(func() {
 		listener, _ := sockets.Listen(s.server.Address)
-		_ = s.transport.Serve(listener, nil, func(platform.Conn) transport.Session { return s })
+		_ = s.transport.Serve(listener, nil, func(platform.Conn) transport.Session {
+			s.mock.cost.connectionCount++
+			return s
+		})
 	})
 }
 
@@ -238,7 +246,11 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 	var response []byte
 	switch request.Type {
 	case protocol.TypeTopology:
-		response = transport.EncodeJSON(protocol.TopologyResponse{ClusterID: m.ClusterID, Map: m, Projection: chain.projection, Load: chain.load})
+		if err = s.holdTopologyRequest(request); err != nil {
+			return err
+		}
+		m = cmp.Or(s.ownMap, s.mock.clusterMap)
+		response = transport.EncodeJSON(protocol.TopologyResponse{ClusterID: m.ClusterID, Map: m, Projection: cmp.Or(s.staleProjection, chain.projection), Load: chain.load})
 	case protocol.TypeStatus:
 		response = transport.EncodeJSON(ServerStatus{Name: s.server.Name, ClusterID: m.ClusterID, MapVersion: m.Version, Projection: chain.projection, IsServing: true})
 	case protocol.TypeRegistryStatus:
@@ -274,6 +286,24 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		chain.alterResponse(response)
 	}
 	request.Reply(nil, buffer.Copy(response))
+	return nil
+}
+
+// holdTopologyRequest waits for the request's awaited epoch.
+func (s *mockServer) holdTopologyRequest(request *transport.Request) error {
+	var topology protocol.TopologyRequest
+	if err := request.DecodeJSON(&topology); err != nil {
+		return err
+	}
+	s.mock.cost.topologyRequestCount++
+	if s.chain.ignoresAwaitedEpoch || cmp.Or(s.ownMap, s.mock.clusterMap).Version > topology.KnownMapVersion {
+		return nil
+	}
+	for end := s.mock.scheduler.Now() + protocol.EpochHoldTime; s.mock.scheduler.Now() < end; s.mock.scheduler.Sleep(time.Millisecond) {
+		if cmp.Or(s.staleProjection, s.chain.projection).ID().Number >= topology.AwaitedEpoch {
+			break
+		}
+	}
 	return nil
 }
 

@@ -11,32 +11,47 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// How long a connection stays open without a user. Thousands of clients may share
-// one process's descriptor limit, so each keeps only what it uses regularly.
+// How long a connection stays open without a user. A short timeout would repeat
+// the TLS handshakes of every client just when the servers are overloaded.
 const (
 	regularIdleTimeout   = 30 * time.Second
-	fallbackIdleTimeout  = 500 * time.Millisecond
 	discoveryIdleTimeout = 0
-	// failureIdleTimeout lasts until the next trial call, which then needs no TLS handshake.
-	failureIdleTimeout = 3 * maxTrialInterval / 2
+	// shortageIdleTimeout applies while the process is short of descriptors, as with thousands of clients in it.
+	shortageIdleTimeout = 500 * time.Millisecond
 )
+
+// descriptorBudget counts the connections of several pools. It is safe for concurrent use.
+type descriptorBudget struct {
+	limit int64
+	count atomic.Int64
+}
+
+// getProcessDescriptors returns the budget of all clients that use the operating system's network.
+var getProcessDescriptors = sync.OnceValue(func() *descriptorBudget {
+	return &descriptorBudget{limit: int64(resources.ReadLimits().DescriptorCount / 16 * 15)}
+})
 
 // disconnectTimeout is how long a connection is silent before the client connects again. A
 // shorter pause keeps the server in its chain, and the requests on the connection. The delay
 // of a slow link does not count.
 const disconnectTimeout = 5 * time.Second
 
+// answerLifetime is how long an answer shows that its server is running.
+const answerLifetime = 500 * time.Millisecond
+
 // connectionPool shares one connection per server. It has no timer: an expired
 // connection is closed when any connection is released. It is safe for concurrent use.
 type connectionPool struct {
-	runtime  platform.Runtime
-	network  platform.Network
-	token    string
-	isClosed atomic.Bool
+	runtime     platform.Runtime
+	network     platform.Network
+	token       string
+	descriptors *descriptorBudget
+	isClosed    atomic.Bool
 
 	mutex       sync.Mutex
 	connections map[string]*connection
@@ -46,9 +61,11 @@ type connectionPool struct {
 // connection is a pooled transport. connectionPool.mutex guards its other fields.
 type connection struct {
 	*transport.Client
-	address   string
-	userCount int
-	expiry    time.Time
+	address             string
+	userCount           int
+	releaseTime, expiry time.Time
+	// answerTime is when the server last replied to a call or refused one, or zero after a later transport failure.
+	answerTime time.Time
 	// silenceStart is the send time of the first call that was abandoned since the
 	// last one that had a result, or zero.
 	silenceStart time.Time
@@ -65,6 +82,7 @@ func (p *connectionPool) acquire(address string) *connection {
 		}
 		conn = &connection{Client: transport.NewClient(p.runtime, p.network, address, p.token), address: address}
 		p.connections[address] = conn
+		p.descriptors.count.Add(1)
 	}
 	conn.userCount++
 	return conn
@@ -80,31 +98,36 @@ func (p *connectionPool) release(conn *connection, idleTimeout time.Duration) {
 
 func (p *connectionPool) releaseLocked(conn *connection, idleTimeout time.Duration, now time.Time) {
 	conn.userCount--
+	conn.releaseTime = now
 	conn.expiry = laterTime(conn.expiry, now.Add(idleTimeout))
 	p.closeIfExpired(conn, now)
 	if len(p.connections) > 1 && now.After(p.nextSweep) {
-		p.nextSweep = now.Add(fallbackIdleTimeout)
+		p.nextSweep = now.Add(shortageIdleTimeout)
 		for _, address := range slices.Sorted(maps.Keys(p.connections)) {
 			p.closeIfExpired(p.connections[address], now)
 		}
 	}
 }
 
-// expire closes conn unless it is in use, so that a client that changes its chain needs no second descriptor.
-func (p *connectionPool) expire(conn *connection, now time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.connections[conn.address] == conn {
-		conn.expiry = now
-		p.closeIfExpired(conn, now)
+func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
+	isShortage := p.descriptors.count.Load() > p.descriptors.limit
+	isExpired := !now.Before(conn.expiry) || isShortage && now.Sub(conn.releaseTime) >= shortageIdleTimeout
+	if conn.userCount == 0 && (isExpired || p.isClosed.Load()) {
+		conn.Disconnect()
+		delete(p.connections, conn.address)
+		p.descriptors.count.Add(-1)
 	}
 }
 
-func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
-	if conn.userCount == 0 && (!now.Before(conn.expiry) || p.isClosed.Load()) {
-		conn.Disconnect()
-		delete(p.connections, conn.address)
+// inspect reports whether the server at address has just answered, and whether a call holds its connection.
+func (p *connectionPool) inspect(address string) (isAnswering, isInUse bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	conn := p.connections[address]
+	if conn == nil {
+		return false, false
 	}
+	return p.runtime.Now().Sub(conn.answerTime) < answerLifetime, conn.userCount > 0
 }
 
 func (p *connectionPool) close() {
@@ -113,6 +136,7 @@ func (p *connectionPool) close() {
 	defer p.mutex.Unlock()
 	for _, address := range slices.Sorted(maps.Keys(p.connections)) {
 		p.connections[address].Disconnect()
+		p.closeIfExpired(p.connections[address], time.Time{})
 	}
 }
 
@@ -153,11 +177,13 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
+	if _, isRefusal := errors.AsType[*Error](err); hasResult && (err == nil || isRefusal) {
+		conn.answerTime = now
+	} else if hasResult {
+		conn.answerTime = time.Time{}
+	}
 	if !hasResult && now.Sub(conn.silenceStart) >= disconnectTimeout && call.DisconnectIfStalled(disconnectTimeout) {
 		conn.silenceStart = time.Time{}
-	}
-	if errors.Is(err, ErrWrongEpoch) {
-		idleTimeout = max(idleTimeout, failureIdleTimeout)
 	}
 	p.releaseLocked(conn, idleTimeout, now)
 	return body, err

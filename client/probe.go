@@ -26,6 +26,11 @@ const (
 // minBusyDelay exceeds the time after which a head reports a stall, so that a probe's backoff delays no move.
 const minBusyDelay = 150 * time.Millisecond
 
+// selectMaxProbeDelay leaves room for several probes within timeout, since their answers count as progress.
+func selectMaxProbeDelay(timeout time.Duration) time.Duration {
+	return min(max(timeout/4, time.Second), placement.MaxProbeDelay)
+}
+
 // role selects a member of a chain.
 type role int
 
@@ -82,12 +87,12 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string,
 	state := &chain.load.probes[serverRole]
 	dueTime := laterTime(quietStart, laterTime(state.receiptTime, state.answerTime)).Add(interval)
 	if state.address == address && state.answerTime.After(state.receiptTime) && serverRole == roleHead {
-		dueTime = laterTime(dueTime, state.answerTime.Add(state.computeBackoff()))
+		dueTime = laterTime(dueTime, state.answerTime.Add(min(state.computeBackoff(), r.maxProbeDelay)))
 	}
 	if now.Before(dueTime) {
 		return dueTime
 	}
-	r.probeServer(chain, serverRole, address, 0)
+	r.probeServer(chain, serverRole, address)
 	state.addWatcher(watcher)
 	return now.Add(interval)
 }
@@ -102,7 +107,7 @@ func (s *probeState) computeBackoff() time.Duration {
 	if delay < minBusyDelay {
 		return 0
 	}
-	return min(2*delay, placement.MaxProbeDelay)
+	return 2 * delay
 }
 
 // computeMoveTime returns when the last answer shows that this chain does better than one that has
@@ -124,8 +129,8 @@ func (s *probeState) addWatcher(watcher platform.Signal) {
 	}
 }
 
-// probeServer keeps the connection open for idleTimeout afterwards.
-func (r *router) probeServer(chain *chainView, serverRole role, address string, idleTimeout time.Duration) {
+// probeServer sends a probe to address, unless one is in flight.
+func (r *router) probeServer(chain *chainView, serverRole role, address string) {
 	t := r.topology
 	state := &chain.load.probes[serverRole]
 	if state.address != address {
@@ -135,12 +140,12 @@ func (r *router) probeServer(chain *chainView, serverRole role, address string, 
 		return
 	}
 	signal := t.runtime.NewSignal()
-	call := t.pool.start(address, protocol.TypeTopology, t.encodeRequest(chain.projection.Load().ID().Number), nil, signal)
+	call := t.pool.start(address, protocol.TypeTopology, t.encodeRequest(chain.projection.Load().ID().Number, 0), nil, signal)
 	state.pending = call
 	timeout := r.timers[serverRole].SilenceTimeout()
 	t.runtime.Go(func() {
 		r.waitForProbe(chain, call, signal, timeout)
-		r.finishProbe(chain, serverRole, call, idleTimeout)
+		r.finishProbe(chain, serverRole, call)
 	})
 }
 
@@ -178,11 +183,11 @@ func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform
 	}
 }
 
-func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall, idleTimeout time.Duration) {
+func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall) {
 	t := r.topology
 	quietStart := laterTime(call.sendTime, call.MeasureActivity().LastProgress)
 	var response protocol.TopologyResponse
-	body, err := t.pool.finish(call, idleTimeout)
+	body, err := t.pool.finish(call, regularIdleTimeout)
 	if err == nil {
 		err = decodeJSON(body, &response)
 	}
@@ -258,7 +263,7 @@ func (r *router) assessServer(chain *chainView, serverRole role, address string,
 			return suspicion{since: quietStart, isSilent: true}, time.Time{}
 		}
 	}
-	if now.Sub(state.answerTime) < 2*placement.MaxProbeDelay {
+	if now.Sub(state.answerTime) < 2*r.maxProbeDelay {
 		found.since = state.stallTime
 	}
 	return found, recheckTime

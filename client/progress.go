@@ -73,7 +73,7 @@ func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
 	activity := e.call.MeasureActivity()
 	e.progress.transferTime = max(0, activity.LastProgress.Sub(sendTime))
 
-	interval := min(max(e.probeDelay, now.Sub(sendTime)/4), placement.MaxProbeDelay)
+	interval := min(max(e.probeDelay, now.Sub(sendTime)/4), c.router.maxProbeDelay)
 	quietStart := laterTime(sendTime, activity.LastSign)
 	if e.role == roleHead {
 		// A stalled head still answers polls and refuses other writes.
@@ -96,7 +96,7 @@ func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
 	}
 
 	// A server that answers its probes reports a newer epoch in them.
-	pollTime := laterTime(sendTime, activity.LastProgress).Add(e.pollDelay)
+	pollTime := laterTime(laterTime(sendTime, activity.LastProgress), e.suspicion.since).Add(e.pollDelay)
 	switch {
 	case e.suspicion.isZero() && activity.LastSign.After(sendTime):
 		e.unwatchChain()

@@ -199,8 +199,15 @@ func TestAppendMovesAndReturns(t *testing.T) {
 					m.scheduler.Sleep(time.Second)
 					actual, _ = m.appendText(c, "camera", "after")
 				}
-				if connections := m.countConnections(); actual != ranking[0] || connections != 1 {
-					t.Errorf("after recovery chain=%d connections=%d, expected chain %d and 1 connection", actual, connections, ranking[0])
+				if actual != ranking[0] {
+					t.Errorf("after recovery chain=%d, expected chain %d", actual, ranking[0])
+				}
+				for range regularIdleTimeout / time.Second {
+					m.scheduler.Sleep(time.Second)
+					m.appendText(c, "camera", "after")
+				}
+				if connections := m.countConnections(); connections != 1 {
+					t.Errorf("%d connections after the idle timeout, expected 1", connections)
 				}
 			})
 		})

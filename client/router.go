@@ -53,7 +53,8 @@ var avoidanceRules = [...]struct {
 // concurrent use. A task that holds its mutex may take the locks of pollers, windows, the
 // topology and the pool.
 type router struct {
-	topology *topology
+	topology      *topology
+	maxProbeDelay time.Duration
 
 	mutex  sync.Mutex
 	timers [roleCount]placement.ProbeTimer
@@ -176,7 +177,7 @@ func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time)
 	if mayBeReplaced {
 		chain.poller.refresh()
 	}
-	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead), regularIdleTimeout)
+	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead))
 }
 
 func (r *router) releaseChain(chain *chainView, sizeBytes int) {
@@ -185,9 +186,8 @@ func (r *router) releaseChain(chain *chainView, sizeBytes int) {
 	chain.load.inFlightBytes -= sizeBytes
 }
 
-// recordReceipt notes that chain answered a write after latency, and reports whether
-// appends now leave it as congested.
-func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Duration, now time.Time) (isLeaving bool) {
+// recordReceipt notes that chain answered a write after latency.
+func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Duration, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
@@ -198,10 +198,9 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	// A backlog spreads over the chains by itself. Moves would only lengthen the interval until
 	// the next one, which the client needs once the backlog is gone.
-	if chain.smallWindow.hasBacklog() {
-		return false
+	if !chain.smallWindow.hasBacklog() {
+		r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)
 	}
-	return r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)
 }
 
 func (r *router) recordRead(sizeBytes int, latency time.Duration) {
@@ -296,7 +295,7 @@ func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time
 		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < alternativeLifetime
 		switch {
 		case !isFresh:
-			r.probeServer(chain, roleHead, address, alternativeLifetime+fallbackIdleTimeout)
+			r.probeServer(chain, roleHead, address)
 			state.addWatcher(watcher)
 			unusable = append(unusable, chain)
 		case state.hasFailed && !state.isInconclusive:

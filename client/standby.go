@@ -93,7 +93,7 @@ func (r *router) probeProjection(chain *chainView, now time.Time, watcher platfo
 	if now.Sub(state.answerTime).Abs() < recoveryProbeInterval {
 		return false
 	}
-	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead), fallbackIdleTimeout)
+	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead))
 	state.addWatcher(watcher)
 	return true
 }

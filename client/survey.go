@@ -203,7 +203,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 // surveyTopology asks addresses for their topology and adopts what is newer.
 func (o *operation) surveyTopology(addresses []string) []surveyResult[protocol.TopologyResponse] {
 	t := o.client.topology
-	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, t.encodeRequest(0), nil)
+	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, t.encodeRequest(0, 0), nil)
 	for index := range results {
 		if result := &results[index]; result.err == nil {
 			result.err = t.observeResponse(addresses[index], &result.response)

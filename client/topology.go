@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,8 +39,6 @@ type topology struct {
 	isUnencrypted bool
 	// pinnedClusterID is Config.ClusterID.
 	pinnedClusterID string
-	// runningPollers counts the tasks of mapPoller and of the chains' pollers.
-	runningPollers atomic.Int32
 
 	mutex          sync.Mutex
 	chains         map[uint32]*chainView
@@ -97,7 +96,7 @@ func (t *topology) locateServer(chain *chainView, serverRole role) string {
 func newTopology(runtime platform.Runtime, pool *connectionPool, endpoints []string) *topology {
 	t := &topology{runtime: runtime, pool: pool, endpoints: endpoints, chains: map[uint32]*chainView{}}
 	_, t.isUnencrypted = pool.network.(platform.TCP)
-	t.mapPoller = poller{topology: t, listAddresses: t.listAllAddresses}
+	t.mapPoller = poller{topology: t}
 	return t
 }
 
@@ -108,7 +107,7 @@ func (t *topology) findChain(id uint32) *chainView {
 	chain := t.chains[id]
 	if chain == nil {
 		chain = &chainView{id: id, smallWindow: newSmallWindow(), largeWindow: newLargeWindow()}
-		chain.poller = poller{topology: t, listAddresses: func() []string { return t.listChainAddresses(chain) }}
+		chain.poller = poller{topology: t, chain: chain}
 		t.chains[id] = chain
 	}
 	return chain
@@ -139,14 +138,31 @@ func (t *topology) listAllAddresses() []string {
 	return t.shuffleDistinct(addresses)
 }
 
+// listChainAddresses returns the servers of chain, in the order that needs the fewest new connections. First are those
+// that are answering. The second member follows, since it succeeds a failed head or tail. Silent servers are last.
 func (t *topology) listChainAddresses(chain *chainView) []string {
 	addresses := listAddresses(t.clusterMap.Load().Chains[chain.id].UsableServers())
+	var secondAddress string
 	if projection := chain.projection.Load(); projection != nil {
+		secondAddress = selectMember(projection, roleSecondReader).Address
 		for _, member := range projection.Members {
 			addresses = append(addresses, member.Address)
 		}
 	}
-	return t.shuffleDistinct(addresses)
+	addresses = t.shuffleDistinct(addresses)
+	ranks := map[string]int{}
+	for _, address := range addresses {
+		switch isAnswering, isInUse := t.pool.inspect(address); {
+		case isAnswering:
+			ranks[address] = -2
+		case isInUse:
+			ranks[address] = 1
+		case address == secondAddress:
+			ranks[address] = -1
+		}
+	}
+	slices.SortStableFunc(addresses, func(a, b string) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return addresses
 }
 
 // shuffleDistinct removes duplicates and shuffles addresses in place.
@@ -166,8 +182,9 @@ func addJitter(runtime platform.Runtime, mean time.Duration) time.Duration {
 }
 
 // encodeRequest asks for no projection up to knownEpoch, which is zero unless the server's chain is known.
-func (t *topology) encodeRequest(knownEpoch uint64) []byte {
-	request := protocol.TopologyRequest{MapFormat: cluster.LatestFormat, KnownEpoch: knownEpoch}
+// Unless awaitedEpoch is zero, the server may hold the request until it has that epoch.
+func (t *topology) encodeRequest(knownEpoch, awaitedEpoch uint64) []byte {
+	request := protocol.TopologyRequest{MapFormat: cluster.LatestFormat, KnownEpoch: knownEpoch, AwaitedEpoch: awaitedEpoch}
 	if m := t.clusterMap.Load(); m != nil {
 		request.KnownMapVersion = m.Version
 	}

@@ -10,20 +10,29 @@ import (
 )
 
 func (s *Server) handleTopology(session *session, request *transport.Request, topology protocol.TopologyRequest) {
+	// Without TLS every caller is a member. A client of an earlier release can use any map.
+	if s.config.Authenticate == nil && !session.hasSentHeartbeat {
+		topology.MapFormat = cluster.LatestFormat
+	}
+	if s.topology.Snapshot().MapVersion() > topology.KnownMapVersion {
+		topology.AwaitedEpoch = 0
+	}
+	principal := session.principal
+	request.ReleaseBody()
+	s.epochWaiters.hold(topology.AwaitedEpoch, func() { request.ReplyJSON(s.describeTopology(principal, topology), nil) })
+}
+
+func (s *Server) describeTopology(principal access.Principal, topology protocol.TopologyRequest) protocol.TopologyResponse {
 	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad())}
 	if projection := s.epochs.View().Projection; projection.ID().Number > topology.KnownEpoch {
 		response.Projection = projection
 	}
 	if snapshot := s.topology.Snapshot(); snapshot.MapVersion() > topology.KnownMapVersion {
-		// Without TLS every caller is a member. A client of an earlier release can use any map.
-		if s.config.Authenticate == nil && !session.hasSentHeartbeat {
-			topology.MapFormat = cluster.LatestFormat
-		}
-		response.Map = selectMapFor(session.principal, topology.MapFormat, snapshot.Map)
+		response.Map = selectMapFor(principal, topology.MapFormat, snapshot.Map)
 	} else if snapshot.MapVersion() < topology.KnownMapVersion {
 		s.epochs.RequestCatchUp()
 	}
-	request.ReplyJSON(response, nil)
+	return response
 }
 
 // selectMapFor returns what a caller that reads mapFormat gets of m, or nil.

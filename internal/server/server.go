@@ -14,7 +14,7 @@
 //
 // A task that holds a lock takes only locks in later rows:
 //
-//  1. head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
+//  1. epochWaiters.mutex; head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
 //  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex
 //  4. the locks of storage, transport, buffer, stats and mirrorlag, and repair's pacer.mutex
@@ -73,7 +73,9 @@ type Server struct {
 	usage     *accounting.Counter
 	mirror    mirrorlag.Tracker
 	transport *transport.Server
-	routes    map[protocol.Type]route
+	// epochWaiters has the held topology requests.
+	epochWaiters epochWaiters
+	routes       map[protocol.Type]route
 
 	registry       *stats.CountingRegistry
 	appends, reads stats.Operations
@@ -129,6 +131,7 @@ func New(config Config) (*Server, error) {
 	})
 	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Reads: &s.reads})
 	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: config.Store, ListLogs: s.listCommittedLogs})
+	s.epochWaiters = epochWaiters{tasks: s.tasks, epochs: s.epochs}
 	s.routes = s.buildRoutes()
 	return s, nil
 }

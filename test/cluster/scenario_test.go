@@ -63,6 +63,18 @@ func TestOverload(t *testing.T) {
 	}
 }
 
+// TestStorm runs before the parallel tests, because its clients take all cores for a moment.
+func TestStorm(t *testing.T) {
+	for _, name := range []string{"kill-head", "silent-head", "pause-all"} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions(t)
+			options.Rate = 300
+			options.Connections = 200
+			runScenario(t, "storm", name, options)
+		})
+	}
+}
+
 func runScenario(t *testing.T, scenarioName, caseName string, options scenario.Options) {
 	t.Helper()
 	selected, err := scenario.Find(scenarioName, caseName)

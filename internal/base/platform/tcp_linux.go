@@ -60,6 +60,15 @@ func (c *tcpConn) measureRoundTrip() time.Duration {
 	return roundTrip
 }
 
+// isClosedByPeer reports whether the peer has ended its half of the connection, or reset it.
+func (c *tcpConn) isClosedByPeer() (isClosed bool) {
+	controlSocket(c, func(descriptor uintptr) {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		isClosed = readyCount > 0
+	})
+	return isClosed
+}
+
 func (c *tcpConn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil

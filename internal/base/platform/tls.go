@@ -7,11 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 )
 
+// queuedHandshakeTimeout lets a handshake of DialWithRetries wait in the server's queue. TCP retransmits
+// after 3 s, so a link that heals within the timeout still delays the caller by at most 2 s.
+const queuedHandshakeTimeout = 5 * time.Second
+
 // TLS is the operating system's Network with encryption. The functions are
-// called for each Dial and Listen.
+// called for each Dial and Listen. Server returns a new configuration, and is nil in a client.
 type TLS struct {
 	Client, Server func() *tls.Config
 }
@@ -19,6 +24,7 @@ type TLS struct {
 // Listen implements Network. The handshake runs during a connection's first read.
 func (t TLS) Listen(address string) (Listener, error) {
 	config := t.Server()
+	config.GetConfigForClient = newHandshakeQueue(runtime.GOMAXPROCS(0)).admit
 	return listenTCP(address, func(conn *tcpConn) Conn { return newTLSConn(conn, tls.Server, config) })
 }
 
@@ -32,11 +38,13 @@ func (t TLS) connect(ctx context.Context, d dialer, address string) (Conn, error
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, d.timeout+EstimateLinkDelay(socket))
+	ctx, cancel := context.WithTimeout(ctx, max(d.timeout, min(d.totalTimeout, queuedHandshakeTimeout))+EstimateLinkDelay(socket))
 	defer cancel()
-	config := t.Client()
+	config := t.Client().Clone()
+	if t.Server != nil {
+		config.NextProtos = []string{peerProtocol}
+	}
 	if config.ServerName == "" {
-		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dialer has parsed it.
 	}
 	conn := newTLSConn(socket, tls.Client, config)

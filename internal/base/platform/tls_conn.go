@@ -48,6 +48,7 @@ func (c *tlsConn) completeHandshake(ctx context.Context) error {
 		return nil
 	}
 	if err := c.HandshakeContext(ctx); err != nil {
+		c.records.handshakeSlot.release()
 		return err
 	}
 	c.records.isBuffered.Store(true)
@@ -128,6 +129,8 @@ func (c *tlsConn) Close() error { return c.records.Close() }
 type recordConn struct {
 	*tcpConn
 	isBuffered atomic.Bool
+	// handshakeSlot belongs to the task that runs the handshake.
+	handshakeSlot handshakeSlot
 
 	// mutex is needed because the reading task writes alerts and key updates.
 	mutex sync.Mutex
@@ -147,6 +150,7 @@ func (c *recordConn) expectBytes(sizeBytes int) {
 
 func (c *recordConn) Write(record []byte) (int, error) {
 	if !c.isBuffered.Load() {
+		c.handshakeSlot.release()
 		return c.tcpConn.Write(record)
 	}
 	c.mutex.Lock()

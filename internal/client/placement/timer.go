@@ -7,7 +7,7 @@ const (
 	// Both the probe delay and the silence timeout are latencyMultiple times the mean
 	// latency of small requests, within these bounds.
 	latencyMultiple                      = 2
-	minProbeDelay, MaxProbeDelay         = 15 * time.Millisecond, time.Second
+	minProbeDelay, MaxProbeDelay         = 15 * time.Millisecond, 3 * time.Second
 	minSilenceTimeout, maxSilenceTimeout = 10 * time.Millisecond, 3 * time.Second
 	// A large request's probe delay follows the latency of large requests, up to maxLargeProbeDelay.
 	maxLargeProbeDelay = 100 * time.Millisecond

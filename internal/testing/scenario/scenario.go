@@ -71,6 +71,7 @@ func List() []Scenario {
 		{"repair", "A server returns far behind while appends keep arriving.", listRepairCases()},
 		{"stale-head", "A head or tail is replaced while paused or cut off with clients, and resumes.", listStaleCases()},
 		{"overload", "Clients flood a chain, or connect in thousands at once.", listOverloadCases()},
+		{"storm", "1,800 clients with TLS wait for a killed, silent or paused chain.", listStormCases()},
 		{"pause-all", "All servers pause at 90% of their capacity. CPU and disk limits need root.", listPauseAllCases()},
 		{"surge", "Clients offer up to 300% of the capacity, also with a third of the chains full.", listSurgeCases()},
 		{"duplicates", "Copies without a receipt are counted, also when 20,000 clients send a backlog.", listDuplicateCases()},

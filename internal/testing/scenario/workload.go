@@ -177,7 +177,9 @@ func (t *Testbed) startWorkers(ctx context.Context, workload *history.Workload) 
 // its appends. Options.Rate and Options.Connections override those of an open
 // loop. A mismatch is an error; failed appends are left to the caller.
 func (t *Testbed) RunLoad(ctx context.Context, config bench.Config, during func(*bench.Load) error) (bench.Result, error) {
-	config.NewClient = t.NewClient
+	if config.NewClient == nil {
+		config.NewClient = t.NewClient
+	}
 	if config.Rate > 0 {
 		config.Rate = cmp.Or(t.options.Rate, config.Rate)
 		config.Connections = cmp.Or(t.options.Connections, config.Connections)

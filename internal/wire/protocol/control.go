@@ -15,7 +15,13 @@ type TopologyRequest struct {
 	MapFormat int `json:"map_format,omitempty"`
 	// KnownEpoch is the client's latest epoch of the server's chain, or zero.
 	KnownEpoch uint64 `json:"known_epoch,omitempty"`
+	// AwaitedEpoch, unless zero, lets the server hold the request until it has that epoch, for at most EpochHoldTime.
+	// It answers at once if it has a newer map. Servers of release 2f5e6884 ignore the field.
+	AwaitedEpoch uint64 `json:"awaited_epoch,omitempty"`
 }
+
+// EpochHoldTime bounds the wait for TopologyRequest.AwaitedEpoch.
+const EpochHoldTime = 2 * time.Second
 
 // RevocationListRequest asks for a list that the server's cluster map names.
 type RevocationListRequest struct {

@@ -24,7 +24,7 @@
 //
 // # Flow control
 //
-// A server answers TypeTopology at once, with its Load. While such a probe waits behind a
+// A server answers TypeTopology with its Load, at once unless it has an AwaitedEpoch. While a probe waits behind a
 // large body or a full queue, the server sends notices: replies with call ID 0, which are empty
 // or announce a longer interval until the next. So a connection that stays quiet after a probe
 // has a server that is paused, dead or cut off.

@@ -258,6 +258,13 @@ func (s *session) isNeeded() bool {
 	return false
 }
 
+// IsConnecting reports whether the connection of call is still being opened.
+func (call *Call) IsConnecting() bool {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	return call.session.conn == nil && !call.isDone
+}
+
 // IsDone reports whether the call has a result.
 func (call *Call) IsDone() bool {
 	call.client.mutex.Lock()

@@ -1,0 +1,285 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// pollSession is the state of a poller's task.
+type pollSession struct {
+	*poller
+	signal    platform.Signal
+	startTime time.Time
+	// silenceStart is the time of the last answer, or startTime.
+	silenceStart time.Time
+	// queue holds the rest of one pass over addressCount servers. Its first gets a probe at hedgeTime.
+	queue        []string
+	addressCount int
+	hedgeTime    time.Time
+	hedgeDelay   time.Duration
+	// probes are in the order of their creation.
+	probes   []*probe
+	failures pollFailures
+}
+
+// pollFailures describes the requests that failed since the last answer.
+type pollFailures struct {
+	// addresses are the servers with any failure.
+	addresses []string
+	// closedAddresses are the servers whose latest failure was a refused or closed connection.
+	closedAddresses []string
+	// refusedAddresses are the servers with a failure that isCredentialFailure accepts.
+	refusedAddresses        []string
+	err                     *Error
+	isLocal, hasDialFailure bool
+}
+
+// probe is the connection to one server, and the request in flight on it, if any.
+type probe struct {
+	conn *connection
+	call *transport.Call
+	// sendTime belongs to call. Without one, it is when the next is due.
+	sendTime  time.Time
+	hasAnswer bool
+}
+
+// isExpired reports whether the request in flight has had probeTimeout on an open connection.
+func (p *probe) isExpired(now time.Time) bool {
+	age := now.Sub(p.sendTime).Abs()
+	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && p.call.MeasureStall() >= probeTimeout
+}
+
+// isConnecting reports whether p has waited for its connection for less than probeTimeout.
+func (p *probe) isConnecting(now time.Time) bool {
+	return p.call != nil && p.call.IsConnecting() && now.Sub(p.sendTime).Abs() < probeTimeout
+}
+
+// findAwaitedEpoch returns the epoch for which a server may hold a request, or zero if it must answer at once.
+func (s *pollSession) findAwaitedEpoch() uint64 {
+	if s.chain == nil || s.chain.projection.Load() == nil {
+		return 0
+	}
+	return s.chain.projection.Load().Epoch + 1
+}
+
+// publishOutcome reports whether the task must go on, and otherwise marks it as ended.
+func (s *pollSession) publishOutcome() bool {
+	now := s.topology.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// One server's failure says little while the next may still answer.
+	if failures := &s.failures; failures.err == nil {
+		s.outcome = pollOutcome{}
+	} else if failures.isLocal || len(failures.addresses) >= min(roundLength, s.addressCount) {
+		s.outcome = pollOutcome{failures.err, len(failures.closedAddresses) >= s.addressCount, failures.hasDialFailure}
+	}
+	refreshTimeout := mapRefreshTimeout
+	if s.chain != nil {
+		refreshTimeout = epochRefreshTimeout
+	}
+	if len(s.watchers.signals) == 0 && now.Sub(s.refreshStart).Abs() >= refreshTimeout || s.topology.pool.isClosed.Load() {
+		s.isRunning = false
+		s.outcome = pollOutcome{}
+	}
+	return s.isRunning
+}
+
+// isDue also accepts a dueTime beyond every possible delay, which means that the clock stepped back.
+func isDue(dueTime, now time.Time) bool {
+	return !now.Before(dueTime) || dueTime.Sub(now) > 2*max(maxHedgeDelay, maxPollInterval)
+}
+
+// sendDueRequests returns the time by which it must be called again.
+func (s *pollSession) sendDueRequests(now time.Time) (wakeTime time.Time) {
+	if s.chain != nil && now.Sub(s.silenceStart).Abs() > probeTimeout {
+		s.topology.refreshMapAfterFailure(now) // Every server of the chain may have been replaced.
+	}
+	if isDue(s.hedgeTime, now) {
+		s.addProbe(now)
+	}
+	wakeTime = s.hedgeTime
+	for _, p := range s.probes {
+		if p.call == nil && isDue(p.sendTime, now) {
+			p.call = p.conn.Start(protocol.TypeTopology, s.topology.encodeRequest(0, s.findAwaitedEpoch()), nil, s.signal)
+			p.sendTime = now
+		} else if p.call == nil {
+			wakeTime = earlierTime(wakeTime, p.sendTime)
+		}
+	}
+	return wakeTime
+}
+
+func (s *pollSession) drawPollInterval(now time.Time) time.Duration {
+	return addJitter(s.topology.runtime, min(max(now.Sub(s.startTime).Abs()/4, minPollInterval), maxPollInterval))
+}
+
+// addProbe gives the next server a probe, unless each has one, and sets hedgeTime.
+func (s *pollSession) addProbe(now time.Time) {
+	t := s.topology
+	mayBeHeld := s.findAwaitedEpoch() > 0
+	for _, p := range slices.Clone(s.probes) {
+		if p.call != nil && !mayBeHeld && now.Sub(p.sendTime) >= minHedgeDelay/2 {
+			s.recordFailure(p.conn.address, protocol.Errorf(ErrUnavailable, "no response from server %s", p.conn.address))
+		}
+		if p.call != nil && p.isExpired(now) {
+			s.closeProbe(p)
+		}
+	}
+	// A handshake that waits in a server's queue is no reason to start another.
+	if mayBeHeld && slices.ContainsFunc(s.probes, func(p *probe) bool { return p.isConnecting(now) }) {
+		s.hedgeTime = now.Add(addJitter(t.runtime, maxHedgeDelay/2))
+		return
+	}
+	if len(s.queue) == 0 {
+		s.fillQueue()
+	}
+	if mayBeHeld || len(s.queue) == 0 {
+		s.hedgeTime = now.Add(addJitter(t.runtime, maxHedgeDelay))
+	} else {
+		s.hedgeTime = now.Add(s.advanceHedgeDelay(now))
+	}
+	if len(s.queue) == 0 {
+		return
+	}
+	for len(s.probes) >= s.computeProbeLimit(now) {
+		// The oldest silent probe stays until it expires, or none would last long enough for a slow link.
+		index := slices.IndexFunc(s.probes, func(p *probe) bool { return p.call == nil })
+		if index < 0 {
+			index = 1
+		}
+		s.closeProbe(s.probes[index])
+	}
+	s.probes = append(s.probes, &probe{conn: t.pool.acquire(s.queue[0])})
+	s.queue = s.queue[1:]
+}
+
+// fillQueue starts a pass over the servers that have no probe.
+func (s *pollSession) fillQueue() {
+	if s.chain == nil {
+		s.queue = s.topology.listAllAddresses()
+	} else {
+		s.queue = s.topology.listChainAddresses(s.chain)
+	}
+	s.addressCount = len(s.queue)
+	s.queue = slices.DeleteFunc(s.queue, func(address string) bool {
+		return slices.ContainsFunc(s.probes, func(p *probe) bool { return p.conn.address == address })
+	})
+}
+
+// advanceHedgeDelay returns how long to wait for the next server.
+func (s *pollSession) advanceHedgeDelay(now time.Time) time.Duration {
+	if slices.ContainsFunc(s.probes, func(p *probe) bool { return p.call != nil }) {
+		s.hedgeDelay = min(3*s.hedgeDelay, maxHedgeDelay)
+	}
+	if now.Sub(s.silenceStart) >= probeTimeout {
+		return min(s.hedgeDelay, sweepDuration/time.Duration(s.addressCount))
+	}
+	return s.hedgeDelay
+}
+
+func (s *pollSession) computeProbeLimit(now time.Time) int {
+	if s.chain != nil {
+		return maxProbeLimit
+	}
+	addedCount := max(now.Sub(s.silenceStart)-probeTimeout, 0) / probeGrowthInterval
+	return min(probeLimit+int(addedCount), maxProbeLimit)
+}
+
+func (s *pollSession) collectResponses() {
+	for _, p := range slices.Clone(s.probes) {
+		if p.call != nil && p.call.IsDone() {
+			s.handleResponse(p)
+		}
+	}
+}
+
+func (s *pollSession) handleResponse(p *probe) {
+	body, err := p.call.Finish()
+	p.call = nil
+	now := s.topology.runtime.Now()
+	if err == nil {
+		s.answerDuration.Store(int64(min(max(now.Sub(p.sendTime), 0), platform.MaxLinkDelay)))
+		err = s.topology.acceptResponse(p.conn.address, body)
+	}
+	if err != nil {
+		s.handleFailure(p, err, now)
+		return
+	}
+	if s.chain == nil {
+		s.finishRefresh()
+	}
+	if !p.hasAnswer {
+		s.hedgeTime = laterTime(s.hedgeTime, p.sendTime.Add(maxHedgeDelay))
+	}
+	s.failures = pollFailures{}
+	s.silenceStart = now
+	s.hedgeDelay = min(max(minHedgeDelay, 2*now.Sub(p.sendTime)), maxHedgeDelay)
+	p.hasAnswer = true
+	p.sendTime = p.sendTime.Add(s.drawPollInterval(now))
+}
+
+// handleFailure moves on to the next server, after a pause if a round has ended.
+func (s *pollSession) handleFailure(p *probe, err error, now time.Time) {
+	s.recordFailure(p.conn.address, err)
+	s.closeProbe(p)
+	switch {
+	case len(s.queue)%roundLength > 0 && !s.failures.isLocal:
+		s.hedgeTime = now
+	case len(s.probes) == 0 || len(s.queue) > 0:
+		s.hedgeTime = now.Add(s.drawPollInterval(now))
+	}
+}
+
+func (s *pollSession) recordFailure(address string, err error) {
+	failures := &s.failures
+	failure := classifyError(err)
+	failures.closedAddresses = slices.DeleteFunc(failures.closedAddresses, func(closed string) bool { return closed == address })
+	if !slices.Contains(failures.addresses, address) {
+		failures.addresses = append(failures.addresses, address)
+	}
+	failures.isLocal = isLocalFailure(err)
+	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal && !isTimeout(err) {
+		failures.closedAddresses = append(failures.closedAddresses, address)
+		if isDialFailure(err) {
+			failures.hasDialFailure = true
+		} else {
+			failure.Message += " (check the port and the TLS settings)"
+		}
+	}
+	if isCredentialFailure(err) && !slices.Contains(failures.refusedAddresses, address) {
+		failures.refusedAddresses = append(failures.refusedAddresses, address)
+	}
+	// The client's settings are at fault only if no server has ever accepted them, and none does now.
+	if s.topology.clusterMap.Load() == nil && len(failures.refusedAddresses) >= s.addressCount {
+		failure = protocol.Errorf(ErrUnauthenticated, "%s", failure.Message)
+	}
+	if failures.err == nil || isRetryable(failures.err.Code) {
+		failures.err = failure
+	}
+}
+
+func (s *pollSession) closeProbes() {
+	for len(s.probes) > 0 {
+		s.closeProbe(s.probes[0])
+	}
+}
+
+// closeProbe keeps the connection to a chain's server, which is likely to get the next request.
+func (s *pollSession) closeProbe(p *probe) {
+	timeout := regularIdleTimeout
+	if s.chain == nil {
+		timeout = discoveryIdleTimeout
+	}
+	if p.call != nil {
+		body, _ := s.topology.pool.finish(pooledCall{p.call, p.conn, p.sendTime}, timeout)
+		body.Release()
+	} else {
+		s.topology.pool.release(p.conn, timeout)
+	}
+	s.probes = slices.DeleteFunc(s.probes, func(other *probe) bool { return other == p })
+}
