@@ -30,9 +30,34 @@ and every comparison of times are gone.
 - A run inside another run's `NAME` is found by looking up each parent's list. That misses a parent outside the token's scope, where it costs one refused request in the audit log,
   and a parent whose list is stored at the same moment.
 
+## A wrong guess
+
+I took `data_lost` for "the list exists", so that repeating `sync` could restore it. A model acting as a tester showed that a chain with a gap gives that answer for every unknown name:
+`sync` looked for further lists for ever, or exited with 5 and blamed a parent run that did not exist. It now exits with 14 (`TestRunIdentity/lost_list`).
+A `put` of the copy in the state directory restores a list with one damaged byte.
+
 ## Testing
 
 `TestNameHoldsOneRun` lets three runs with an equal file and equal markers compete for one `NAME`. Up to three passes run at once, with either kind of token, two state directories and three marker options.
 Runs are moved, swapped, linked, rewritten, extended and shortened, also from within a pass, and passes are interrupted. After each round `NAME` must be a subset of one state of one run,
 and each list must be such a state. At the end, a new copy of the last list must finish the run. 300 seeds passed: 183 ended with one list, 90 with two, and 27 with more.
 It kills the three mutants of the superset rule and of the race for an index.
+
+37 earlier black-box scripts that use `sync` or `put -` ran again, and 32 passed. The script for character classes compares a whole listing, which now has `.sync-run`.
+A copy that expects exactly that object as well passes. Two fail their setup as they did on 2f5e6884, and two need servers older than that release.
+Against a real 2f5e6884 cluster, a new run stages its files and then exits with 11 and "upgrade the servers before the clients".
+
+## Cost
+
+`sync --marker --settle 0s` of a finished tree, 2f5e6884 and this design alternately, three times each. The client and a new cluster of 2 chains shared 3 cores of a busy machine.
+The cluster was on tmpfs, and the source in the page cache, so **the second read of a run that exceeds memory is not in these figures**.
+
+| Tree | 2f5e6884, s | Now, s | Client's CPU, s |
+| --- | --- | --- | --- |
+| 10 files of 4 KiB | 0.03, 0.05, 0.16 | 0.09, 0.08, 0.06 | 0.02 to 0.03, now 0.03 to 0.05 |
+| 20,000 files of 4 KiB | 3.41, 2.94, 3.23 | 3.56, 3.41, 3.74 | 3.6 to 3.9, now 3.9 to 4.5 |
+| 4 files of 250 MB | 2.16, 1.95, 2.30 | 2.29, 2.42, 2.78 | 1.6 to 1.7, now 2.4 to 2.7 |
+
+- The medians rose by 10% for small files and by 12% for large ones. Without a marker, no difference showed: 2.7 to 3.3 s for the small files, and 2.3 to 2.6 s for the large ones, with either release.
+- At first the reader verified each listed digest beside the upload's own hash. Large files then took 4.19, 3.37 and 3.21 s against 2.75, 2.39 and 2.13, and 3.3 to 4.1 s of CPU. `client.ExpectSHA256` removed that third hash.
+- One run of a million empty files needed at most 484 MiB, against 242. It took 132 s against 183, which shows only that the machine's load changed. The list is streamed, but each path, digest and version stays in memory.

@@ -4,7 +4,7 @@
 - **How it showed:** `sync` exited with 0 without a warning. An `--include` like it stored the marker without the images.
 - **Cause:** `\*` is rclone's escape for a star. More generally, nothing compared a rule with the tree.
 - **Fix:** Three steps, all before anything is stored.
-  1. A backslash that a Windows path can contain, a drive letter and an empty segment are refused. So is a backslash in `--marker`.
+  1. A backslash that a Windows path can contain, a drive letter, `~/`, an empty segment, a space after a comma in braces, and the `^`, `$` and `|` of a regular expression are refused. So is a backslash in `--marker`.
   2. Each rule also gets the meanings that a shell, rsync, Git or Windows would give it: any letter case, either encoding of an accent, a directory's name for its files,
      `**/` for no directory, no quotes or trailing comment, a list, a bare extension, a leading `!`, and the path of `DIRECTORY` in front. A rule is refused if it matches no file,
      and one of those meanings would change whether a file is selected. So is an `--exclude` that an `--include` overrides. A file that appears later is checked before it is staged.
