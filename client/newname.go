@@ -8,9 +8,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// checkNewName refuses to create an object whose name XML cannot hold, which would fail S3 listings
+// CheckNewName refuses to create an object whose name XML cannot hold, which would fail S3 listings
 // of its directory for ever. Earlier releases have stored such names, and their uploads can be repeated.
-func (c *Client) checkNewName(ctx context.Context, name string) error {
+func (c *Client) CheckNewName(ctx context.Context, name string) error {
 	if !strings.ContainsAny(name, "\uFFFE\uFFFF") {
 		return nil
 	}

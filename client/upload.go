@@ -119,7 +119,7 @@ func (c *Client) startUpload(ctx context.Context, name string, source io.Reader,
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkNewName(ctx, name); err != nil {
+	if err := c.CheckNewName(ctx, name); err != nil {
 		return nil, err
 	}
 	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {

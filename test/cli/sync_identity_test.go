@@ -36,6 +36,7 @@ func TestRunIdentity(t *testing.T) {
 		"name without a list":            testNameWithoutList,
 		"name in another run":            testNameInAnotherRun,
 		"lost list":                      testLostList,
+		"unstorable file is not listed":  testUnstorableFileIsNotListed,
 		"repeated pass stores nothing":   testRepeatedPassStoresNothing,
 		"dry run reports refusals":       testDryRunReportsRefusals,
 		"trees omit lists":               testTreesOmitLists,
@@ -293,6 +294,19 @@ func testLostList(s *shell) {
 	}
 	s.run("put", "list", "lost/.sync-run")
 	s.newMarkerSync("run", "lost").requireSuccess()
+}
+
+func testUnstorableFileIsNotListed(s *shell) {
+	paths := []string{"line\nbreak", "a\uFFFF", "\xff"}
+	for _, path := range paths {
+		s.writeFiles(map[string]string{"run/done": "", "run/" + path: "1"})
+	}
+	s.newMarkerSync("run", "unstorable").requireExit("invalid argument", "3 paths failed")
+	for index, path := range paths {
+		s.renameFile("run/"+path, fmt.Sprint("run/", index))
+	}
+	s.newMarkerSync("run", "unstorable").requireSuccess()
+	checkEqual(s, "paths", s.listPaths("unstorable"), ".sync-run .sync-run-1 0 1 2 done")
 }
 
 func testRepeatedPassStoresNothing(s *shell) {

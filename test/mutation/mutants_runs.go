@@ -25,6 +25,9 @@ var _ = registerMutants([]mutant{
 	{"P1", "An unreadable name counts as the list of another run", testID{"test/cli", "TestRunIdentity/lost_list"}, []edit{
 		{"ops/ingest/claim.go", "runlist.FormatName(0))\n\t\tif err == nil {", "runlist.FormatName(0))\n\t\tif err == nil || errors.Is(err, client.ErrDataLost) {"},
 	}},
+	{"P1", "A list has a file that can get no name", testID{"test/cli", "TestRunIdentity/unstorable_file_is_not_listed"}, []edit{
+		{"ops/ingest/listing.go", "CheckNewName(ctx, name); err != nil", "CheckNewName(ctx, name); false"},
+	}},
 	{"P1", "A refused run may create names", testID{"test/cli", "TestRunIdentity/subset_gets_no_marker"}, []edit{
 		{"ops/ingest/claim.go", "s.checkNames(ctx, list.files, false)", "s.checkNames(ctx, list.files, true)"},
 	}},

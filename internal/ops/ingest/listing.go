@@ -113,7 +113,12 @@ func (s *syncer) listRun(ctx context.Context, onUnstorable func(transfer.Entry, 
 
 // computeDigest does not read a file of the claimed list again, since its upload verifies that digest.
 func (s *syncer) computeDigest(ctx context.Context, entry transfer.Entry) (client.SHA256, error) {
-	if err := cmp.Or(entry.Err, protocol.ValidateName(s.formatName(entry.Path))); err != nil {
+	// A listed file that can get no name would block the marker for ever.
+	name := s.formatName(entry.Path)
+	if err := cmp.Or(entry.Err, protocol.ValidateName(name)); err != nil {
+		return client.SHA256{}, err
+	}
+	if err := s.Copier.Client.CheckNewName(ctx, name); err != nil {
 		return client.SHA256{}, err
 	}
 	if digest, isKnown := s.claimed.findDigest(entry); isKnown {
