@@ -35,9 +35,9 @@ const (
 	maxOpenFiles = 320
 	// indexBlockBytes gives most tables a single index block, which one seek loads.
 	indexBlockBytes = 256 << 10
-	// retryDelay slows Pebble, which repeats a compaction at once after a read error.
-	retryDelay   = 100 * time.Millisecond
-	warmingDelay = 100 * time.Millisecond
+	// formatVersion is pinned, because Pebble upgrades a catalog irreversibly to the version that it is given.
+	formatVersion = pebble.FormatValueSeparation
+	warmingDelay  = 100 * time.Millisecond
 	// A fault is lasting after lastingErrorCount background errors, each within
 	// backgroundErrorLifetime of the previous one.
 	lastingErrorCount       = 10
@@ -45,7 +45,7 @@ const (
 )
 
 type database struct {
-	fileSystem vfs.FS
+	fileSystem *backoffFS
 	directory  string
 	onFailure  func(error)
 	// exists keeps Pebble from creating an empty database when it is opened again, as in a bare mount point.
@@ -91,7 +91,7 @@ func makePrivateDirectory(directory string) error {
 }
 
 func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (catalog.Catalog, error) {
-	c := &database{fileSystem: fileSystem, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
+	c := &database{fileSystem: &backoffFS{FS: fileSystem}, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
 	var err error
 	if c.exists, err = checkManifest(fileSystem, directory); err != nil {
 		return nil, err
@@ -132,12 +132,12 @@ func (c *database) ensureWritable() error {
 
 // openInstance opens db for writing through filter, or read-only if that is nil.
 func (c *database) openInstance(filter *errorFilter) (err error) {
-	fileSystem := c.fileSystem
+	var fileSystem vfs.FS = c.fileSystem
 	if filter != nil {
 		fileSystem = filter
 	}
 	options := &pebble.Options{
-		FS: fileSystem, ReadOnly: filter == nil, ErrorIfNotExists: c.exists, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest,
+		FS: fileSystem, ReadOnly: filter == nil, ErrorIfNotExists: c.exists, DisableWAL: true, FormatMajorVersion: formatVersion,
 		Logger: quietLogger{filter, c.directory}, DisableTableStats: true,
 		CacheSize: int64(resources.ReadLimits().ScaleServerBytes(cacheBytes, minCacheBytes)), MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
 		MemTableStopWritesThreshold: math.MaxInt16, L0StopWritesThreshold: math.MaxInt32,
@@ -172,12 +172,12 @@ func (c *database) closeInstance() (err error) {
 }
 
 // handleBackgroundError reports the error of a compaction only if it recurs. Pebble repeats
-// the compaction.
+// the compaction. It calls this function under its mutex, so this must not block.
 func (c *database) handleBackgroundError(err error) {
 	if filesystem.IsNoSpace(err) {
 		return // The filter reports and delays the writes to a full disk.
 	}
-	defer time.Sleep(retryDelay)
+	c.fileSystem.startBackoff()
 	if filesystem.IsResourceShortage(err) {
 		return
 	}

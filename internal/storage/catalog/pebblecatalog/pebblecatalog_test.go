@@ -242,15 +242,22 @@ func TestDamagedManifestIsRefused(t *testing.T) {
 	}
 }
 
-// A compaction that survives ends the process during one of the following attempts.
-func TestNoCompactionSurvivesAFailedOpen(t *testing.T) {
+// createUncompactedCatalog returns a filesystem with overlapping tables in level 0, whose compaction starts with the next open.
+func createUncompactedCatalog(t *testing.T) *vfs.MemFS {
+	t.Helper()
 	original := vfs.NewCrashableMem()
-	db, err := pebble.Open("/catalog", &pebble.Options{FS: original, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, DisableAutomaticCompactions: true})
+	db, err := pebble.Open("/catalog", &pebble.Options{FS: original, DisableWAL: true, FormatMajorVersion: formatVersion, DisableAutomaticCompactions: true})
 	requireNoError(t, err)
 	for range 6 {
 		requireNoError(t, errors.Join(db.Set([]byte("key"), nil, pebble.NoSync), db.Flush()))
 	}
 	requireNoError(t, db.Close())
+	return original
+}
+
+// A compaction that survives ends the process during one of the following attempts.
+func TestNoCompactionSurvivesAFailedOpen(t *testing.T) {
+	original := createUncompactedCatalog(t)
 	for failingNumber := range int64(100) {
 		memory := original.CrashClone(vfs.CrashCloneCfg{})
 		var operationCount atomic.Int64
