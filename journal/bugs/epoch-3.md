@@ -16,4 +16,4 @@ it, replies are more than 1 s apart, and three round trips exceed 2 s.
 **Simulation.** Of 300 new seeds, two failed, and so did seed 284. In 284 and in 67000062, which also failed before this change, every member
 of an epoch was replaced unheard. That needs a waiver, which the simulated operator now gives when the faults stop (`waiveLostEpochs`).
 Seed 67000001 still failed, and passed before this change: one server never regains the index of a segment whose last block has no valid
-copy. That resembles storage-3, but the cause was not confirmed. The seed passes at 5c43b78, whose schedule may differ.
+copy. That is [seed-15](seed-15.md).
