@@ -32,6 +32,7 @@ func (s *Server) verifyReplica(request protocol.VerifyRequest) (protocol.VerifyR
 		if metadataBytes, err = s.repairMetadata(); err != nil {
 			return protocol.VerifyResponse{}, err
 		}
+		s.config.Store.AdoptFiles(s.epochs.View().History.FinalLengths())
 	}
 	response, err := s.repairer.Verify(request)
 	response.CheckedBytes += metadataBytes

@@ -28,8 +28,9 @@ func encodeExtentKey(e *extent) []byte {
 
 // encodeExtentRow returns the catalog row that records the coverage of e.
 func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	const hasBlockList = false
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial, hasBlockList, e.rowDigest != nil)
+	// Earlier releases set these for an extent that was all of its file, and for a list of lost blocks.
+	const isWholeFile, hasBlockList = false, false
+	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial, hasBlockList, e.rowDigest != nil)
 	for _, field := range [...]uint64{e.End, e.segment.Start, e.segment.ID, watermark} {
 		value = codec.AppendVarint(value, field)
 	}
@@ -54,7 +55,7 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
 	var isInPack, hasBlockList, hasRowDigest bool
-	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack, &e.isPartial, &hasBlockList, &hasRowDigest)
+	decoder.ReadFlags(new(bool), &isInPack, &e.isPack, &e.isPartial, &hasBlockList, &hasRowDigest)
 	e.Start, e.End = binary.BigEndian.Uint64(key[keyBytes-8:]), decoder.ReadVarint()
 	e.segment.Start = decoder.ReadVarint()
 	e.segment.ID = decoder.ReadVarint()
@@ -89,21 +90,26 @@ func (s *Store) loadExtents(handle *catalog.Handle) error {
 	if err != nil {
 		return err
 	}
-	for isValid := rows.SeekGE([]byte{extentTable}); isValid; isValid = rows.Next() {
+	for isValid := rows.SeekGE([]byte{extentTable}); isValid && rows.Key()[0] == extentTable; isValid = rows.Next() {
 		e, watermark, err := decodeExtentRow(rows.Key(), rows.Value(), s.disks.Find)
 		if err != nil {
 			return errors.Join(err, rows.Close())
 		}
 		e.catalogGeneration = handle.Generation
+		e.stampState = stampAssumed
 		s.withMutex(func() { s.insertExtent(e, watermark) })
 	}
-	return rows.Close()
+	if err = rows.Error(); err == nil { // A seek would clear it.
+		err = s.loadStamps(rows)
+	}
+	return errors.Join(err, rows.Close())
 }
 
 // insertExtentRows inserts the row of e atomically with those of summary, which is nil
 // if the catalog has them.
 func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *index.Summary) error {
-	var key, value []byte
+	s.readDueStamp(e)
+	var key, value, stampKey, stampValue []byte
 	var watermark uint64
 	if summary != nil {
 		watermark = summary.Watermark
@@ -118,9 +124,10 @@ func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *ind
 			recorded.isPartial = summary.IsPartial
 		}
 		key, value = encodeExtentRow(&recorded, max(watermark, s.logs[e.segment.Log].RecordedWatermark))
+		stampKey, stampValue = encodeStampRow(e)
 	})
 	err := handle.Insert(func(yield func(key, value []byte) bool) {
-		if yield(key, value) && summary != nil {
+		if yield(key, value) && yield(stampKey, stampValue) && summary != nil {
 			summary.Rows()(yield)
 		}
 	})

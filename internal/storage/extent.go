@@ -27,12 +27,20 @@ type extent struct {
 	builder *index.Builder
 	// latestAttempt is the file of a restore that has not replaced segment, or nil. A change needs lockExtent too.
 	latestAttempt *restoreAttempt
-	// isWholeFile is true if the segment has no other bytes that recovery must examine.
-	isWholeFile bool
-	// hasWholeFileRow is true while recovery has cleared isWholeFile, and the catalog may still have it set.
-	hasWholeFileRow bool
-	// isTrimmed is true if this process knows that the file has no content of an earlier segment.
-	isTrimmed bool
+	// stamp is that of the file when the range was written or last scanned, or zero. A change needs lockExtent too.
+	stamp stampDigest
+	// catalogGeneration identifies the latest catalog that has the rows of the index.
+	catalogGeneration uint32
+	stampState        stampState
+	fileEnd           fileEnd
+	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index, or a pack is gone. See setIndexLost.
+	needsRestoredIndex bool
+	// isIndexSuspect is set when a read of the index file or of the pack fails, until that was examined.
+	isIndexSuspect bool
+	// isMisplaced is true while e is in archiver.misplacedPacks.
+	isMisplaced bool
+	// isDirty requests a pass of the maintenance task, which exists while hasTask is set.
+	isDirty, hasTask bool
 	// isPack is true if segment is a pack, Range is all of it and the rows are those of its summary. It never
 	// changes. A pack of which only the summary is damaged, or only a part is needed, is indexed like a segment.
 	isPack   bool
@@ -49,17 +57,20 @@ type extent struct {
 	restoreNumber uint64
 	// packFileBytes is the size that the header of a pack states, or 0 before the scrubber has read that.
 	packFileBytes uint64
-	// catalogGeneration identifies the latest catalog that has the rows of the index.
-	catalogGeneration uint32
-	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index, or a pack is gone. See setIndexLost.
-	needsRestoredIndex bool
-	// isIndexSuspect is set when a read of the index file or of the pack fails, until that was examined.
-	isIndexSuspect bool
-	// isMisplaced is true while e is in archiver.misplacedPacks.
-	isMisplaced bool
-	// isDirty requests a pass of the maintenance task, which exists while hasTask is set.
-	isDirty, hasTask bool
 }
+
+// fileEnd is what this process has itself written or measured of the bytes that follow an extent in its file.
+type fileEnd uint8
+
+const (
+	fileEndUnknown fileEnd = iota
+	// endsWithExtent means that there are none.
+	endsWithExtent
+	// endsWithOldContent means that they are the rest of a spare file, because no write has failed.
+	endsWithOldContent
+	// endsWithFailedWrite means that the file was new, so they are at most the batches of a write that failed.
+	endsWithFailedWrite
+)
 
 // listDamage returns the ranges of e that are not held.
 func (e *extent) listDamage() rangeset.Set {
@@ -174,10 +185,6 @@ func (s *Store) insertExtent(e *extent, watermark uint64) {
 		t.packed = t.packed.Add(e.Range)
 		s.hasPacks.Store(true)
 		t.updatePartial(e)
-	}
-	// The row of a segment that was restored from a backup may claim the whole file, which would be deleted with that extent.
-	if first := t.findExtent(e.segment.Start); first != nil && first.segment == e.segment && !e.segment.IsPack() {
-		first.isWholeFile = false
 	}
 	t.extents = slices.Insert(t.extents, len(t.extents)-len(t.listExtentsFrom(e.Start)), e)
 	t.addCoverage(e, watermark)
@@ -325,15 +332,9 @@ func (s *Store) markTruncated(view extentView, storedEnd uint64) {
 	if view.Segment.Disk.IsUsable() && s.State(view.Segment.Log).Damaged.Contains(rangeset.Range{Start: storedEnd, End: view.End}) {
 		return
 	}
-	scanner := segment.NewScanner(view.Slice)
-	defer scanner.Close()
-	var intact rangeset.Set
-	for found := range scanner.ScanRange(rangeset.Range{Start: view.Start, End: storedEnd}) {
-		if found.IsIntact && found.End <= storedEnd {
-			intact = intact.Add(found.Range)
-		}
+	if s.markInvalidBatches(view, storedEnd) != nil {
+		s.markDamaged(view, view.Range)
 	}
-	s.markRangesDamaged(view, intact.Gaps(view.Range))
 }
 
 func (s *Store) markRangesDamaged(view extentView, ranges rangeset.Set) {

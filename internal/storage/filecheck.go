@@ -3,7 +3,9 @@ package storage
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -12,7 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// The catalog names the files of all disks, so it cannot show that one disk was restored from an older backup
+// The catalog names the files of all disks, so it cannot show that one of them was restored from a backup
 // or copied incompletely. Each file is therefore opened once after a start, and after its disk has returned.
 
 // fileCheckState is guarded by Store.mutex.
@@ -21,20 +23,25 @@ type fileCheckState struct {
 	checks []*diskCheck
 	// unindexed has at least the current extents with needsRestoredIndex.
 	unindexed []*extent
+	// adoptionLock precedes every other lock. adoptionCount passes of AdoptFiles have started under it. Neither needs the mutex.
+	adoptionLock  platform.Lock
+	adoptionCount atomic.Uint64
 }
 
 type diskCheck struct {
 	disk    *disk.Disk
 	pending []*extent
+	// hasScanned belongs to the task.
+	hasScanned bool
 }
 
-// startFileCheck marks the extents on d as Damaged whose file is absent, too short or an older version, and rebuilds
-// absent index files. It runs in the background, so that it does not delay the start. It needs the mutex.
+// startFileCheck scans the extents on d whose file has another stamp, marks what is absent or invalid
+// as Damaged, and rebuilds absent index files. It runs in the background, so that it does not delay the start. It needs the mutex.
 func (s *Store) startFileCheck(d *disk.Disk) {
 	var extents []*extent
 	for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
 		for _, e := range s.logs[log].extents {
-			if e.segment.Disk == d && e.builder == nil {
+			if e.segment.Disk == d && !e.isOpen && e.stampState != stampDue {
 				extents = append(extents, e)
 			}
 		}
@@ -43,11 +50,15 @@ func (s *Store) startFileCheck(d *disk.Disk) {
 		s.fileCheck.checks[position].pending = extents
 		return
 	}
-	check := &diskCheck{d, extents}
+	check := &diskCheck{disk: d, pending: extents}
 	s.fileCheck.checks = append(s.fileCheck.checks, check)
 	s.tasks.Start(func() {
 		for e := s.takePendingExtent(check); e != nil; e = s.takePendingExtent(check) {
-			s.tasks.RetryUntilStopped("checking a file failed", func() error { return s.checkExtentFiles(e, d) })
+			s.tasks.RetryUntilStopped("checking a file failed", func() error { return s.checkExtentFiles(check, e) })
+		}
+		if handle := s.catalog.AcquireReady(); handle != nil {
+			_ = handle.Sync() // It records the assumed stamps.
+			handle.Release()
 		}
 	})
 }
@@ -65,29 +76,29 @@ func (s *Store) takePendingExtent(check *diskCheck) *extent {
 	return next
 }
 
-func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
+func (s *Store) checkExtentFiles(check *diskCheck, e *extent) error {
+	d := check.disk
 	var view extentView
-	var isWholeFile bool
-	s.withMutex(func() { view, isWholeFile = s.newView(e), e.isWholeFile })
+	var isCurrent bool
+	s.withMutex(func() { view, isCurrent = s.newView(e), s.logs[e.segment.Log].findExtent(e.Start) == e })
 	view.Requester.Class = diskqueue.Repair
 	switch {
-	case view.Segment.Disk != d || d.IsLost() || s.tasks.IsStopped():
+	case !isCurrent || view.Segment.Disk != d || d.IsLost() || s.tasks.IsStopped():
 		return nil
 	case !d.IsUsable():
 		return view.NewUnreadableError()
 	}
-	end, err := view.Segment.MeasureStoredEnd(diskqueue.Repair)
+	end, stamp, err := view.Segment.MeasureStoredEnd(diskqueue.Repair)
 	if err := excludeFileFault(view.Segment, err); err != nil {
 		return err
 	}
-	if err != nil {
+	if err != nil || view.Segment.IsPack() && end < view.End {
 		s.markDamaged(view, view.Range)
-	} else if end < view.End {
-		s.markTruncated(view, end)
-	} else if isSuspect, err := mayBeOlderVersion(view, isWholeFile, end); isSuspect || err != nil {
-		if _, err := s.markInvalidBatches(view); err != nil {
-			return err
-		}
+	} else if err := s.checkStamp(check, view, end, digestStamp(stamp)); err != nil {
+		return err
+	}
+	if view.hasBuilder {
+		return nil
 	}
 	if view.isPack {
 		if disk.IsAbsent(err) {
@@ -110,6 +121,71 @@ func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
 	}
 	s.withMutex(func() { e.isIndexSuspect = true })
 	return s.maintainExtent(e)
+}
+
+// checkStamp scans the extent of view unless its file, which ends at the log offset end, still has its stamp.
+// It records stamp, which was read before the scan, only together with the damage that the scan has found.
+func (s *Store) checkStamp(check *diskCheck, view extentView, end uint64, stamp stampDigest) (err error) {
+	e := view.extent
+	s.recordFileEnd(view, end)
+	var isUnchanged, isAssumed bool
+	s.withMutex(func() {
+		isUnchanged = e.stampState == stampDue || e.stampState == stampRecorded && e.stamp == stamp
+		isAssumed = e.stampState == stampAssumed && end == view.End
+	})
+	if !isUnchanged && !isAssumed && !check.hasScanned {
+		check.hasScanned = true
+		s.logger.Info("scanning the files of a disk that have a new or no stamp", "disk", check.disk.ID, "first_path", view.Segment.Path())
+	}
+	switch {
+	case isUnchanged:
+		// The file may have been truncated before its stamp was read.
+		if end < view.End {
+			s.markTruncated(view, end)
+		}
+		return nil
+	case isAssumed:
+	case view.isPack:
+		_, err = s.verifyPack(view, selectWholeFile)
+	default:
+		err = s.markInvalidBatches(view, end)
+	}
+	if err != nil {
+		return err
+	}
+	current, isCurrent := s.lockExtent(e)
+	if !isCurrent {
+		return nil
+	}
+	defer s.unlockExtent(e)
+	if current.Segment != view.Segment {
+		return nil
+	}
+	s.withMutex(func() { e.stamp, e.stampState = stamp, stampRecorded })
+	// A full catalog must not keep the server from counting as a copy. Without the row, the next start repeats the scan.
+	_ = s.insertIntoCatalog(e, nil, !isAssumed)
+	return nil
+}
+
+// markInvalidBatches marks what is invalid or unreadable in the extent of view as Damaged. Its file ends at
+// the log offset storedEnd. Unlike verifyBatches, it does not lock the log. It fails if a read was inconclusive.
+func (s *Store) markInvalidBatches(view extentView, storedEnd uint64) error {
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	var intact rangeset.Set
+	for found := range scanner.ScanRange(rangeset.Range{Start: view.Start, End: min(storedEnd, view.End)}) {
+		if s.tasks.IsStopped() {
+			return errClosed
+		}
+		if found.IsIntact {
+			intact = intact.Add(found.Range)
+		}
+	}
+	if !view.IsReadable || disk.IsInconclusive(scanner.Err) {
+		return scanner.Err
+	}
+	s.markRangesDamaged(view, intact.Gaps(view.Range))
+	return nil
 }
 
 // excludeFileFault returns nil if err, the result of an access to a file of g, says something about that

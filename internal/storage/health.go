@@ -106,6 +106,9 @@ func (s *Store) renewExtents(d *disk.Disk) {
 		for _, e := range table.extents {
 			if e.segment.Disk == d {
 				e.restoreNumber = s.restoreCount
+				if e.stampState == stampDue {
+					e.stampState = stampRecorded
+				}
 			}
 		}
 	}

@@ -157,10 +157,6 @@ func (a *archiver) moveExtent(e *extent, job *archiveJob) error {
 		return errExtentsChanged
 	}
 	view.Requester.Class = diskqueue.Archive
-	// Reclamation keeps a file for as long as its range is damaged, which a lost one is forever.
-	if end, err := view.Segment.FindEnd(); err == nil && view.Range == (rangeset.Range{Start: view.Segment.Start, End: end}) {
-		a.withMutex(func() { e.isWholeFile = true })
-	}
 	r := &restorer{store: a.Store, view: view, fetch: a.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	_, err := r.replaceSegment(job.disk)
 	r.scanner.Close()

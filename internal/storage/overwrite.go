@@ -28,7 +28,8 @@ func (r *restorer) overwriteDamage(damage rangeset.Set) (remaining rangeset.Set,
 	if !isEligible || r.view.Segment.IsPack() || r.scanner.Err != nil {
 		return nil, errNeedsNewFile
 	}
-	if err := s.trimBeforeOverwrite(r.view); err != nil {
+	// A concurrent trim would otherwise truncate the repaired batches of an older version of the segment.
+	if err := s.trimSegment(r.view.Segment); err != nil {
 		return nil, err
 	}
 	// Unsynced blocks read as intact after a restart, so the catalog records the damage first.

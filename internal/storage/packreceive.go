@@ -478,8 +478,6 @@ func (s *Store) switchPack(e *extent, file segment.Segment, damaged rangeset.Set
 		return errExtentsChanged
 	}
 	defer s.unlockExtent(e)
-	// switchSegment deletes a whole file at once.
-	s.withMutex(func() { e.isWholeFile = false })
 	s.switchSegment(view, file, damaged, nil)
 	s.withMutex(func() { s.requestReclamation(view.Segment.Disk, file.Log) })
 	return nil

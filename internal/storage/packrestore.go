@@ -71,7 +71,8 @@ func (r *restorer) replacePack() (remaining rangeset.Set, err error) {
 		return nil, err
 	}
 	if s.switchSegment(r.view, writer.target, nil, nil) {
-		s.removeFile(segment.FileKey{Segment: copied})
+		s.removeSegment(r.view.Slice, nil)
+		s.removeSegment(sources[0].Slice, nil)
 	}
 	return nil, nil
 }
@@ -139,14 +140,17 @@ func (r *restorer) unpack(lost rangeset.Set) error {
 	if err := s.writeIndex(copied, r.view.Range, encoded); err != nil {
 		return err
 	}
-	added := &extent{Range: r.view.Range, segment: copied, damaged: r.remaining, isWholeFile: true}
+	added := &extent{Range: r.view.Range, segment: copied, damaged: r.remaining, stampState: stampDue}
 	// The catalog may name the segment even after an error, so a later attempt must not delete it.
 	s.withMutex(func() { r.view.extent.latestAttempt = nil })
 	if err := s.replaceExtents([]summarizedExtent{{r.view.extent, oldSummary}}, []summarizedExtent{{added, summary}}); err != nil {
 		return err
 	}
 	s.logger.Info("replaced a pack with a segment", "log", old.Log, "range", added.Range, "path", copied.Path(), "damaged_bytes", r.remaining.Length())
-	s.removeFile(segment.FileKey{Segment: old})
+	if s.removeSegment(r.view.Slice, nil) {
+		// If a power loss brought the pack back, a catalog rebuild would prefer it to the segment.
+		_ = old.Disk.Bind(diskqueue.Repair).SyncDirectory(old.Directory())
+	}
 	return nil
 }
 

@@ -63,6 +63,9 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
 	s := r.store
 	target, class := r.view.Segment, r.view.Requester.Class
+	if err := s.trimSegment(target); err != nil {
+		return err
+	}
 	storedEnd, err := target.FindEnd()
 	if err != nil {
 		return err
@@ -111,7 +114,7 @@ func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
 	if !s.holdsBytes(r.view, batchRange, batchRange.Start, patched.Bytes) {
 		return errNeedsNewFile
 	}
-	s.removeFile(segment.FileKey{Segment: backup})
+	s.removeSegment(segment.Slice{Range: batchRange, Segment: backup}, nil)
 	if repaired := (rangeset.Set{batchRange}); r.readsBackIntact(repaired) {
 		s.clearDamage(r.view.extent, repaired)
 	}

@@ -210,7 +210,7 @@ func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.R
 // markRawReadFailure marks the damage that err, the result of reading a part of view, shows.
 func (s *Store) markRawReadFailure(view extentView, err error) {
 	if disk.IsAbsent(err) && !view.Segment.IsPack() {
-		if storedEnd, err := view.Segment.MeasureStoredEnd(view.Requester.Class); err == nil && storedEnd < view.End {
+		if storedEnd, _, err := view.Segment.MeasureStoredEnd(view.Requester.Class); err == nil && storedEnd < view.End {
 			s.markTruncated(view, storedEnd)
 			return
 		}

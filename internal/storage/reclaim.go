@@ -144,7 +144,7 @@ func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments 
 			if err := s.trimUnlessOpen(g); err != nil {
 				return nil, err
 			}
-			size, err := segment.MeasureFile(d, filepath.Join(directory, name))
+			stamp, err := filesystem.ReadStamp(d.FileSystem, filepath.Join(directory, name))
 			// Another task has deleted or renamed the file since the listing.
 			if disk.IsAbsent(err) {
 				segments = segments[:len(segments)-1]
@@ -153,7 +153,7 @@ func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments 
 			if err != nil {
 				return nil, err
 			}
-			unused.end = max(unused.end, g.Start+uint64(size))
+			unused.end = max(unused.end, g.Start+uint64(stamp.SizeBytes))
 		}
 	}
 	return segments, nil
@@ -203,11 +203,13 @@ func (s *Store) reclaimSegment(unused *unusedSegment, verified verifiedCopies) (
 		}
 		verified[e] = e.segment
 	}
-	defer s.files.Invalidate(segment.FileKey{Segment: unused.Segment})
 	for _, path := range unused.paths {
-		if unused.Disk.FileSystem.Remove(path) != nil {
+		if path != unused.Path() && unused.Disk.FileSystem.Remove(path) != nil {
 			return true
 		}
+	}
+	if !s.removeSegment(segment.Slice{Range: rangeset.Range{Start: unused.Start, End: unused.end}, Segment: unused.Segment}, nil) {
+		return true
 	}
 	s.logger.Info("reclaimed an unused segment", "path", unused.Path(), "range", r)
 	return false

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -83,8 +84,35 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 	})
 }
 
-// recoverDisks examines the logs on disks that are not Indexed up to their length in completeLengths.
+// AdoptFiles repeats recovery on the usable disks, for the files that have appeared or grown while the store was running.
+// Health reports a disk that was not read. It does nothing during a catalog rebuild, which ends with the same step.
+func (s *Store) AdoptFiles(finalLengths map[cluster.EpochID]uint64) {
+	// Recovery takes no turns at the disks, so concurrent callers share one pass that starts after their calls.
+	passCount := s.fileCheck.adoptionCount.Load()
+	s.fileCheck.adoptionLock.Acquire(s.runtime)
+	defer s.fileCheck.adoptionLock.Release()
+	if !s.fileCheck.adoptionCount.CompareAndSwap(passCount, passCount+1) {
+		return
+	}
+	handle := s.catalog.AcquireReady()
+	if handle == nil {
+		return
+	}
+	defer handle.Release()
+	s.files.CloseAll() // A cached descriptor may belong to a file that was replaced.
+	s.recoverLogs(handle, s.disks.ListUsable(), finalLengths)
+}
+
+// recoverDisks is recoverLogs for disks whose projections this process may not have loaded.
 func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, completeLengths map[cluster.EpochID]uint64) {
+	s.recoverLogs(handle, disks, completeLengths)
+	for _, d := range disks {
+		d.CheckRecoveryError(s.CheckProjectionsLoaded(d))
+	}
+}
+
+// recoverLogs examines the logs on disks that are not Indexed up to their length in completeLengths.
+func (s *Store) recoverLogs(handle *catalog.Handle, disks []*disk.Disk, completeLengths map[cluster.EpochID]uint64) {
 	directories := map[cluster.EpochID][]*disk.Disk{}
 	s.withMutex(func() {
 		for log := range s.logs {
@@ -107,10 +135,7 @@ func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, complet
 	// A pack was verified before it got its name, and takes precedence over the segments that it replaces.
 	s.adoptPacks(handle, incomplete, listings)
 	for _, log := range incomplete {
-		s.recoverLog(handle, log, disks, listings[log])
-	}
-	for _, d := range disks {
-		d.CheckRecoveryError(s.CheckProjectionsLoaded(d))
+		s.recoverLog(handle, log, disks, listings[log], max(s.finalLengths[log], completeLengths[log]))
 	}
 }
 
@@ -161,7 +186,8 @@ func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
 	table := s.lockLog(file.Log)
 	defer table.writeLock.Release()
 	e := newPackExtent(file)
-	e.damaged, e.isPartial = damaged, summary.IsPartial
+	// Scanning the packs would make a catalog rebuild read the whole archive.
+	e.damaged, e.isPartial, e.stampState = damaged, summary.IsPartial, stampAssumed
 	if s.isUnindexed(e) {
 		s.adoptExtent(handle, e, summary)
 	}
@@ -171,47 +197,20 @@ func (s *Store) isUnindexed(e *extent) bool {
 	return s.State(e.segment.Log).Indexed.Gaps(e.Range).Length() == e.Length()
 }
 
-// recoverLog adopts the index files that the catalog lacks, and scans the bytes that
-// no index covers. segments are the log's files on disks.
-func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []*disk.Disk, segments []*segment.Files) {
+// recoverLog adopts the index files that the catalog lacks, and scans the bytes that no index covers.
+// segments are the log's files on disks, and its first committedLength bytes are known to be committed.
+//
+// It measures every segment, because a restored one may hold later batches. So a seal needs no further check of the files.
+func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []*disk.Disk, segments []*segment.Files, committedLength uint64) {
+	ends := s.measureSegments(log, disks, segments)
+	segments = slices.DeleteFunc(slices.Clone(segments), func(files *segment.Files) bool { return !s.mayFillGap(files, ends[files.Segment]) })
+	if len(segments) == 0 {
+		return
+	}
 	table := s.lockLog(log)
 	defer table.writeLock.Release()
-	isListed := map[segment.Segment]bool{}
-	isCataloged := map[segment.Segment]bool{}
-	for _, files := range segments {
-		isListed[files.Segment] = files.HasLog
-	}
-	var suspects []extentView
-	s.withMutex(func() {
-		// Sizes are checked only at the end of the log, which a seal reports, and before a gap.
-		const checkedExtentCount = 8
-		for position, e := range table.extents {
-			isCataloged[e.segment] = e.isWholeFile || e.hasWholeFileRow
-			needsCheck := !isListed[e.segment] || position >= len(table.extents)-checkedExtentCount || !e.isPack && table.findExtent(e.End) == nil
-			// A restored segment can also reach a gap that follows batches in other files.
-			if end := table.Indexed.ContiguousEnd(e.Start); !e.isPack && end < table.extents[len(table.extents)-1].End {
-				needsCheck = needsCheck || end < e.segment.Start+s.config.SegmentBytes+batch.MaxBytes
-			}
-			if needsCheck && slices.Contains(disks, e.segment.Disk) {
-				suspects = append(suspects, s.newView(e))
-			}
-		}
-	})
-	for _, view := range suspects {
-		end, err := view.Segment.MeasureForRecovery(false)
-		if (err == nil || disk.IsAbsent(err)) && end < view.End {
-			s.markTruncated(view, end)
-		}
-		hasGrown := err == nil && !view.Segment.IsPack() && !view.hasBuilder && end >= view.End+batch.Alignment
-		if hasGrown && isCataloged[view.Segment] && s.clearWholeFile(view) {
-			isCataloged[view.Segment] = false
-		}
-	}
 	var stored []segment.Slice
 	for _, files := range segments {
-		if isCataloged[files.Segment] {
-			continue
-		}
 		end, _ := files.MeasureForRecovery(true)
 		if !files.IsPack() {
 			files.Disk.CheckRecoveryError(s.trimUnlessOpen(files.Segment))
@@ -222,54 +221,61 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		}
 		r := rangeset.Range{Start: files.Start, End: end - end%batch.Alignment}
 		for _, indexed := range files.Indexes {
-			s.adoptIndex(handle, &extent{Range: indexed, segment: files.Segment, isWholeFile: indexed == r}, end)
+			s.adoptIndex(handle, &extent{Range: indexed, segment: files.Segment}, end)
 		}
 		stored = append(stored, segment.Slice{Range: r, Segment: files.Segment, IsReadable: true})
 	}
-	s.adoptBatches(stored, s.finalLengths[log])
+	s.adoptBatches(stored, committedLength)
 }
 
-// clearWholeFile follows a measurement that found the segment of a whole-file extent to be longer than view, as after
-// its restore from a backup. It reports whether the rest must be scanned. The catalog has then durably recorded
-// that the file is shared, since a later process would otherwise delete it with this extent. The caller has locked the log.
-func (s *Store) clearWholeFile(view extentView) (isCleared bool) {
-	e, g := view.extent, view.Segment
-	var isCurrent, isLocked bool
+// measureSegments returns the log offset at which each file of log on disks ends, or math.MaxUint64 if that is unknown.
+// It marks the extents as Damaged whose file is absent or too short. segments are the listed files.
+func (s *Store) measureSegments(log cluster.EpochID, disks []*disk.Disk, segments []*segment.Files) (ends map[segment.Segment]uint64) {
+	var closed []extentView
 	s.withMutex(func() {
-		isCurrent = e.segment == g && s.logs[g.Log].findExtent(e.Start) == e
-		if isCurrent {
-			// From here on, this process neither deletes the rest of the file nor trims new batches off it.
-			e.isWholeFile, e.isTrimmed, e.hasWholeFileRow = false, false, true
-			// lockExtent could wait for a task that waits for the log's lock.
-			isLocked = !e.isLocked
-			e.isLocked = true
+		for _, e := range s.ensureTable(log).extents {
+			if !e.isOpen && slices.Contains(disks, e.segment.Disk) {
+				closed = append(closed, s.newView(e))
+			}
 		}
 	})
-	if !isCurrent {
-		return false
+	ends = map[segment.Segment]uint64{}
+	measure := func(g segment.Segment) uint64 {
+		if _, isMeasured := ends[g]; !isMeasured {
+			end, err := g.MeasureForRecovery(false)
+			if err != nil && !disk.IsAbsent(err) {
+				end = math.MaxUint64
+			}
+			ends[g] = end
+		}
+		return ends[g]
 	}
-	// After each failure, rereading the disk repeats this call.
-	if !isLocked {
-		g.Disk.MarkUncataloged()
-		return false
+	for _, files := range segments {
+		if files.IsPack() && files.HasLog {
+			ends[files.Segment] = files.PackEnd // The file check reads its header.
+		} else {
+			measure(files.Segment)
+		}
 	}
-	defer s.unlockExtent(e)
-	if err := s.trimSegment(g); err != nil {
-		g.Disk.CheckRecoveryError(err)
-		return false
+	for _, view := range closed {
+		end := measure(view.Segment)
+		s.recordFileEnd(view, end)
+		if end < view.End {
+			s.markTruncated(view, end)
+		}
 	}
-	end, err := g.MeasureForRecovery(false)
-	if err != nil {
-		return false
+	return ends
+}
+
+// mayFillGap reports whether a closed file that ends at the log offset end, or one of its indexes, has a range that is not Indexed.
+func (s *Store) mayFillGap(files *segment.Files, end uint64) bool {
+	for _, indexed := range files.Indexes {
+		end = max(end, indexed.End)
 	}
-	// A power loss can undo the trimming of a spare file. Its old content is no reason to change the row.
-	isCleared = end >= view.End+batch.Alignment
-	if isCleared && s.publishExtent(e, nil) != nil {
-		g.Disk.MarkUncataloged()
-		return false
-	}
-	s.withMutex(func() { e.isWholeFile, e.hasWholeFileRow = !isCleared, false })
-	return isCleared
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isOpen := slices.ContainsFunc(s.writers, func(writer *segmentWriter) bool { return writer.extent.segment == files.Segment })
+	return !isOpen && s.overwriters[files.Segment] == nil && s.logs[files.Log].Indexed.ContiguousEnd(files.Start) < end
 }
 
 // adoptIndex adds e if its index file is valid and none of its range is Indexed. Its
@@ -356,7 +362,7 @@ func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) boo
 			continue
 		}
 		if len(extents) == 0 || extents[len(extents)-1].End != found.Start {
-			extents = append(extents, &extent{Range: found.Range, segment: view.Segment, builder: index.NewBuilder(view.Segment.Log, found.Start)})
+			extents = append(extents, &extent{Range: found.Range, segment: view.Segment, builder: index.NewBuilder(view.Segment.Log, found.Start), stampState: stampDue})
 		}
 		e := extents[len(extents)-1]
 		e.End = found.End

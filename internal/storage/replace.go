@@ -82,6 +82,9 @@ func (s *Store) replaceExtents(removed, added []summarizedExtent) (err error) {
 		return catalog.ErrNotReady
 	}
 	defer handle.Release()
+	for _, e := range added {
+		s.readDueStamp(e.extent)
+	}
 	var table *logTable
 	var addedKeys, addedValues [][]byte
 	s.withMutex(func() {
@@ -92,8 +95,9 @@ func (s *Store) replaceExtents(removed, added []summarizedExtent) (err error) {
 		table = s.ensureTable(added[0].segment.Log)
 		for _, e := range added {
 			key, value := encodeExtentRow(e.extent, max(e.summary.Watermark, table.RecordedWatermark))
-			addedKeys = append(addedKeys, key)
-			addedValues = append(addedValues, value)
+			stampKey, stampValue := encodeStampRow(e.extent)
+			addedKeys = append(addedKeys, key, stampKey)
+			addedValues = append(addedValues, value, stampValue)
 		}
 		s.replacingCount++
 	})
@@ -103,14 +107,16 @@ func (s *Store) replaceExtents(removed, added []summarizedExtent) (err error) {
 	err = handle.Insert(func(yield func(key, value []byte) bool) {
 		isRunning := true
 		for _, e := range removed {
-			isRunning = isRunning && yield(encodeExtentKey(e.extent), nil)
+			isRunning = isRunning && yield(encodeExtentKey(e.extent), nil) && yield(encodeStampKey(e.extent), nil)
 			e.summary.Rows()(func(key, _ []byte) bool {
 				isRunning = isRunning && yield(key, nil)
 				return isRunning
 			})
 		}
-		for position, e := range added {
-			isRunning = isRunning && yield(addedKeys[position], addedValues[position])
+		for position, key := range addedKeys {
+			isRunning = isRunning && yield(key, addedValues[position])
+		}
+		for _, e := range added {
 			e.summary.Rows()(func(key, value []byte) bool {
 				isRunning = isRunning && yield(key, value)
 				return isRunning
@@ -181,13 +187,13 @@ func (s *Store) splitExtent(log cluster.EpochID, offset uint64, committed Commit
 			return fmt.Errorf("split %s at log offset %d: %w", view.Segment.Path(), offset, err)
 		}
 		if summary != nil {
-			parts = append(parts, summarizedExtent{&extent{Range: summary.Range, segment: view.Segment}, summary})
+			parts = append(parts, summarizedExtent{&extent{Range: summary.Range, segment: view.Segment, stamp: locked[0].stamp}, summary})
 		}
 	}
 	if err := s.replaceExtents(locked, parts); err != nil {
 		return err
 	}
-	s.removeFile(segment.FileKey{Segment: view.Segment, Index: view.Range})
+	s.removeIndex(view.Slice)
 	return nil
 }
 
@@ -227,23 +233,21 @@ func (s *Store) installPack(file segment.Segment) error {
 		s.withMutex(func() { s.requestReclamationOf(removed) })
 		return err
 	}
-	var wholeFiles []summarizedExtent
-	for _, e := range removed {
-		s.removeFile(segment.FileKey{Segment: e.segment, Index: e.Range})
-		if e.isWholeFile {
-			wholeFiles = append(wholeFiles, e)
-		}
+	// A catalog rebuild may have replaced the pack with its segments again.
+	if _, isCurrent := s.lockExtent(added); !isCurrent {
+		s.withMutex(func() { s.requestReclamationOf(removed) })
+		return nil
 	}
-	// Other bytes in a file may be a last copy, so such a file is left to reclamation, which checks that.
-	verified := verifiedCopies{added: file}
 	var disks []*disk.Disk
 	for _, e := range removed {
-		d := e.segment.Disk
-		if slices.Contains(disks, d) {
-			continue
+		if d := e.segment.Disk; !slices.Contains(disks, d) {
+			disks = append(disks, d)
+			s.retireSegments(d, removed)
 		}
-		disks = append(disks, d)
-		s.retireSegments(d, wholeFiles)
+	}
+	s.unlockExtent(added)
+	verified := verifiedCopies{added: file}
+	for _, d := range disks {
 		if d.IsUsable() {
 			s.reclaimLog(d, id.Log, verified)
 			d.RefreshSpace()
@@ -281,6 +285,7 @@ func (s *Store) replaceWithPack(file segment.Segment, damaged rangeset.Set) (add
 		}
 	}
 	added = newPackExtent(file)
+	added.stampState = stampDue
 	added.damaged, added.isPartial = damaged, summary.IsPartial
 	return added, removed, s.replaceExtents(removed, []summarizedExtent{{added, summary}})
 }
@@ -293,14 +298,5 @@ func (s *Store) requestReclamationOf(extents []summarizedExtent) {
 }
 
 func newPackExtent(file segment.Segment) *extent {
-	return &extent{Range: file.PackID().Range, segment: file, isPack: true, isWholeFile: true, hasCurrentRows: true}
-}
-
-// removeFile deletes a segment, pack or index file. One that stays is left to reclamation.
-func (s *Store) removeFile(key segment.FileKey) {
-	if d := key.Segment.Disk; d.IsReadable() {
-		_ = d.FileSystem.Remove(key.Path())
-	}
-	// An open descriptor would keep the file's space.
-	s.files.Invalidate(key)
+	return &extent{Range: file.PackID().Range, segment: file, isPack: true, hasCurrentRows: true}
 }

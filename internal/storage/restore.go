@@ -356,11 +356,10 @@ func (r *restorer) replaceSegment(selected *disk.Disk) (remaining rangeset.Set, 
 			return nil, err
 		}
 	}
-	if r.mayLeaveLastCopy() {
-		// The old file stays as an unused one, which reads and restores search, until the range is intact.
-		s.withMutex(func() { e.isWholeFile = false })
+	// The old file stays as an unused one, which reads and restores search, while it may have a last copy.
+	if s.switchSegment(r.view, replacement, r.remaining, encodedIndex) && !r.mayLeaveLastCopy() {
+		s.removeSegment(r.view.Slice, nil)
 	}
-	s.switchSegment(r.view, replacement, r.remaining, encodedIndex)
 	return r.remaining, nil
 }
 
@@ -379,11 +378,10 @@ func (r *restorer) copyToSegment(selected *disk.Disk) (copied segment.Segment, e
 }
 
 // switchSegment makes the locked extent of view use replacement, in which remaining is damaged. It
-// reports whether the catalog has recorded that, and only then deletes the old files.
+// reports whether the catalog has recorded that, and only then deletes the old index.
 func (s *Store) switchSegment(view extentView, replacement segment.Segment, remaining rangeset.Set, encodedIndex []byte) (isRecorded bool) {
 	e := view.extent
 	old := view.Segment
-	var isShared bool
 	s.withMutex(func() {
 		s.restoreCount++
 		e.restoreNumber = s.restoreCount
@@ -393,9 +391,7 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 		e.unrepairableBlocks = nil
 		s.setIndexLost(e, encodedIndex == nil && !e.isPack)
 		s.logs[old.Log].noteRegression()
-		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.
-		isShared = !e.isWholeFile
-		e.isWholeFile = true
+		e.stamp, e.stampState, e.fileEnd = 0, stampDue, endsWithExtent
 		e.latestAttempt = nil
 	})
 	s.logger.Info("restored a segment", "log", old.Log, "range", e.Range, "path", replacement.Path(), "damaged_bytes", remaining.Length())
@@ -406,10 +402,7 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 		s.withMutex(func() { s.scheduleMaintenance(e) })
 		return false
 	}
-	s.removeFile(segment.FileKey{Segment: old, Index: e.Range})
-	if !isShared {
-		s.removeFile(segment.FileKey{Segment: old})
-	}
+	s.removeIndex(view.Slice)
 	return true
 }
 
@@ -418,8 +411,8 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 func (r *restorer) removeSupersededAttempt(replacement segment.Segment) {
 	e := r.view.extent
 	if previous := e.latestAttempt; previous != nil && len(r.remaining.Subtract(previous.damaged)) == 0 {
-		if previous.Disk != nil && previous.Disk.IsReadable() {
-			_ = previous.Disk.FileSystem.Remove(previous.Path()) // A file that stays is left to reclamation.
+		if previous.Disk != nil {
+			r.store.removeSegment(segment.Slice{Range: e.Range, Segment: previous.Segment}, nil)
 		}
 	}
 	r.store.withMutex(func() { e.latestAttempt = &restoreAttempt{Segment: replacement, damaged: r.remaining} })

@@ -66,7 +66,7 @@ func (s *Store) SalvageGap(log cluster.EpochID, gap rangeset.Range, fetch Fetch,
 func (r *restorer) salvagePrefix() (next uint64, err error) {
 	s := r.store
 	target := r.view.Segment
-	e := &extent{Range: rangeset.Range{Start: target.Start, End: target.Start}, segment: target, builder: index.NewBuilder(target.Log, target.Start), isWholeFile: true}
+	e := &extent{Range: rangeset.Range{Start: target.Start, End: target.Start}, segment: target, builder: index.NewBuilder(target.Log, target.Start), stampState: stampDue}
 	storage := buffer.Get(int(min(r.view.Length(), 2*transferBytes)))
 	defer storage.Release()
 	data := storage.Bytes[:0]

@@ -31,6 +31,8 @@ type spareState struct {
 	isPrewriting                bool
 	// reusedSegmentCount is reported as Health.ReusedSegmentCount.
 	reusedSegmentCount uint64
+	// failedSegments have had a write error, so nothing more may be written to their files.
+	failedSegments map[segment.Segment]bool
 }
 
 // computeSpareCapacity exceeds the length of a segment a little. A segment ends before the batch that
@@ -67,20 +69,21 @@ type retiredSegment struct {
 	spare disk.Spare
 }
 
-// retireSegments recycles or deletes the files on d of extents that have no other bytes. Those are durably in a verified pack.
+// retireSegments recycles or deletes the files on d of extents, which are durably in a verified pack that is locked.
 func (s *Store) retireSegments(d *disk.Disk, extents []summarizedExtent) {
 	var retired []retiredSegment
-	for _, e := range extents {
-		if e.segment.Disk != d {
-			continue
-		}
-		old := segment.Slice{Range: e.Range, Segment: e.segment}
-		s.withMutex(func() { s.logs[old.Segment.Log].recycledEnd = max(s.logs[old.Segment.Log].recycledEnd, old.End) })
-		if spare, isRenamed := s.renameToSpare(old); isRenamed {
+	recycle := func(old segment.Slice) bool {
+		spare, isRenamed := s.renameToSpare(old)
+		if isRenamed {
 			retired = append(retired, retiredSegment{old, spare})
-			s.files.Invalidate(segment.FileKey{Segment: e.segment})
-		} else {
-			s.removeFile(segment.FileKey{Segment: e.segment})
+		}
+		return isRenamed
+	}
+	for _, e := range extents {
+		if e.segment.Disk == d {
+			replaced := segment.Slice{Range: e.Range, Segment: e.segment}
+			s.removeIndex(replaced)
+			s.removeSegment(replaced, recycle)
 		}
 	}
 	if len(retired) == 0 {
@@ -101,11 +104,17 @@ func (s *Store) retireSegments(d *disk.Disk, extents []summarizedExtent) {
 
 func (s *Store) renameToSpare(old segment.Slice) (spare disk.Spare, isRenamed bool) {
 	d := old.Segment.Disk
+	var hasFailed bool
+	s.withMutex(func() {
+		table := s.logs[old.Segment.Log]
+		table.recycledEnd = max(table.recycledEnd, old.End)
+		hasFailed = s.spares.failedSegments[old.Segment]
+	})
 	capacityBytes := s.computeSpareCapacity()
 	spare = segment.NewSpare(s.runtime, d, max(capacityBytes, old.Length()), false)
 	// The rest of the file is filled with zeros, which must cost little.
 	isSuitable := !old.Segment.IsPack() && old.Length() >= capacityBytes-capacityBytes/8 && old.Length() <= s.config.SegmentBytes+batch.MaxBytes
-	if !isSuitable || s.disks.SpareBytes() >= maxSparePacks*s.config.PackBytes || !spare.Register(old.Length()) {
+	if hasFailed || !isSuitable || s.disks.SpareBytes() >= maxSparePacks*s.config.PackBytes || !spare.Register(old.Length()) {
 		return spare, false
 	}
 	if err := spare.Create(func() error { return d.FileSystem.Rename(old.Segment.Path(), spare.Path()) }); err != nil {

@@ -8,6 +8,8 @@
 // extent's own catalog row. On a server with archive disks, the archiver later replaces the
 // extents of each committed window by one extent that is a pack, and is its own index.
 //
+// An operator can replace files, so nothing that an earlier process recorded about one is taken on trust: see stamp.go and remove.go.
+//
 // This package owns the extents: it writes, indexes, recovers and restores them, and reads
 // them through content.Reader. The packages disk, metadata and catalog own the other state.
 //
@@ -171,7 +173,7 @@ func Open(config Config) (*Store, error) {
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
 		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))),
 		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
-		recheckTimes: map[*extent]time.Time{},
+		recheckTimes: map[*extent]time.Time{}, spares: spareState{failedSegments: map[segment.Segment]bool{}},
 	}
 	s.disks = disk.NewSet(disk.Config{
 		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,

@@ -7,7 +7,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -43,150 +42,65 @@ func (s *Store) trimSegment(g segment.Segment) error {
 	return nil
 }
 
+// trimClosedSegment truncates g only on the evidence of its writer, or of its footer.
 func (s *Store) trimClosedSegment(g segment.Segment) error {
-	var last *extent
-	var state extent
-	var cataloged []extentView
+	var last extentView
+	var knownEnd fileEnd
 	findLastExtent := func(end uint64) {
-		cataloged = nil
 		s.withMutex(func() {
 			for _, e := range s.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: end}) {
-				if e.segment == g && e.builder == nil {
-					cataloged = append(cataloged, s.newView(e))
-				}
 				if e.segment == g {
-					last = e
-					state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile, hasWholeFileRow: e.hasWholeFileRow}
+					last, knownEnd = s.newView(e), e.fileEnd
 				}
 			}
 		})
 	}
 	// The file's size must not bound this search: g may be a new segment that grows while it is measured.
-	if findLastExtent(g.Start + 1); !state.isTrimmed {
+	if findLastExtent(g.Start + 1); knownEnd == fileEndUnknown {
 		findLastExtent(math.MaxUint64)
 	}
-	if state.isTrimmed {
+	if knownEnd == endsWithExtent || knownEnd == endsWithFailedWrite {
 		return nil
 	}
-	fileEnd, err := g.FindEnd()
-	if err == nil && len(cataloged) > 0 && fileEnd > state.End {
-		fileEnd, err = s.trimOlderVersion(cataloged, state.isWholeFile || state.hasWholeFileRow, fileEnd)
+	end, err := g.FindEnd()
+	syncedEnd := max(g.Start, last.End)
+	if err != nil || end <= syncedEnd {
+		return err
 	}
-	if err == nil && len(cataloged) > 0 && fileEnd > state.End && state.isWholeFile {
-		var isShared bool
-		if isShared, err = hasLaterBatch(cataloged[len(cataloged)-1], fileEnd); isShared {
-			// The row may keep the flag: the next process repeats this scan, and insertExtent corrects it for a second extent.
-			state.isWholeFile = false
-			s.withMutex(func() { last.isWholeFile = last.isWholeFile && last.segment != g })
+	if knownEnd == endsWithOldContent {
+		if err := g.Truncate(syncedEnd); err != nil {
+			return err
 		}
-	}
-	switch syncedEnd := max(g.Start, state.End); {
-	case err != nil || fileEnd <= syncedEnd:
-	case state.isWholeFile:
-		err = g.Truncate(syncedEnd)
-	default:
-		err = g.Trim(fileEnd-g.Start, syncedEnd)
-	}
-	if err == nil && state.isWholeFile && fileEnd >= state.End {
-		s.withMutex(func() { last.isTrimmed = true })
-	}
-	return err
-}
-
-// hasLaterBatch reports whether a batch with valid metadata lies between the extent of view and fileEnd,
-// as after the restore of a truncated segment from a backup.
-func hasLaterBatch(view extentView, fileEnd uint64) (bool, error) {
-	rest := view.Slice
-	rest.Range = rangeset.Range{Start: view.End, End: fileEnd - fileEnd%batch.Alignment}
-	scanner := segment.NewScanner(rest)
-	defer scanner.Close()
-	for found := range scanner.ScanRange(rest.Range) {
-		if found.Batch != nil {
-			return true, nil
-		}
-	}
-	if !rest.IsReadable || disk.IsInconclusive(scanner.Err) {
-		return false, scanner.Err
-	}
-	return false, nil
-}
-
-// A segment is trimmed before it is cataloged. If it is untrimmed afterwards, either a power loss has reverted the
-// truncation, or the file is an older version, as from a backup, with old content in place of the later batches.
-
-// mayBeOlderVersion reports whether the segment of the cataloged extent view, which ends at fileEnd, is untrimmed.
-func mayBeOlderVersion(view extentView, isWholeFile bool, fileEnd uint64) (bool, error) {
-	if fileEnd <= view.End || view.Segment.IsPack() {
-		return false, nil
-	}
-	if isWholeFile {
-		return true, nil
-	}
-	return view.Segment.HasFooter(fileEnd-view.Segment.Start, view.End)
-}
-
-// markInvalidBatches scans the extent of view, and marks what is invalid as Damaged. All of it
-// that follows invalidStart was read and is invalid. Unlike verifyBatches, it does not lock the log.
-func (s *Store) markInvalidBatches(view extentView) (invalidStart uint64, err error) {
-	scanner := segment.NewScanner(view.Slice)
-	defer scanner.Close()
-	var intact rangeset.Set
-	invalidStart = view.Start
-	for found := range scanner.ScanRange(view.Range) {
-		if found.IsIntact {
-			intact = intact.Add(found.Range)
-			invalidStart = found.End
-		}
-	}
-	if !view.IsReadable || disk.IsInconclusive(scanner.Err) {
-		return view.End, scanner.Err
-	}
-	s.markRangesDamaged(view, intact.Gaps(view.Range))
-	if scanner.HasUnreadBytes {
-		return view.End, nil
-	}
-	return invalidStart, nil
-}
-
-// trimOlderVersion verifies the cataloged extents of one segment, which ends at fileEnd, if that is untrimmed. If it
-// lacks their last batches, it is trimmed to a size below their end: the next process then finds the damage even
-// if the catalog has not recorded it. It returns the new end of the file.
-func (s *Store) trimOlderVersion(cataloged []extentView, isWholeFile bool, fileEnd uint64) (uint64, error) {
-	last := cataloged[len(cataloged)-1]
-	isSuspect, err := mayBeOlderVersion(last, isWholeFile, fileEnd)
-	if !isSuspect {
-		return fileEnd, err
-	}
-	var invalidStart uint64
-	for _, view := range cataloged {
-		if invalidStart, err = s.markInvalidBatches(view); err != nil {
-			return fileEnd, err
-		}
-	}
-	if invalidStart == last.End {
-		return fileEnd, nil
-	}
-	if err := last.Segment.Trim(fileEnd-last.Segment.Start, invalidStart); err != nil {
-		return fileEnd, err
-	}
-	return last.Segment.FindEnd()
-}
-
-// trimBeforeOverwrite precedes a repair in place of the locked extent of view. A concurrent
-// trimOlderVersion could otherwise truncate the repaired batches, which it does only while the file has a footer.
-func (s *Store) trimBeforeOverwrite(view extentView) error {
-	if view.hasBuilder {
+		s.recordFileEnd(last, syncedEnd)
 		return nil
 	}
-	fileEnd, err := view.Segment.FindEnd()
-	if err != nil {
-		return err
+	if last.extent != nil && !last.hasBuilder {
+		// A segment is trimmed before it is cataloged. So a power loss has reverted that, or the file is
+		// an older version, which has old content inside its extents. Its new length will prove nothing.
+		s.withMutex(func() {
+			if last.extent.stampState == stampAssumed {
+				last.extent.stampState = stampRecorded
+			}
+		})
+		// A lasting read error inside an extent must not keep the rest of the file from being examined.
+		if err := g.Trim(end-g.Start, g.Start); !isDamage(err) {
+			return err
+		}
 	}
-	hasFooter, err := mayBeOlderVersion(view, false, fileEnd)
-	if !hasFooter {
-		return err
-	}
-	return s.trimSegment(view.Segment)
+	return g.Trim(end-g.Start, syncedEnd)
+}
+
+// recordFileEnd notes that the file of view, a closed extent, ends at the log offset end.
+func (s *Store) recordFileEnd(view extentView, end uint64) {
+	s.withMutex(func() {
+		switch e := view.extent; {
+		case e.segment != view.Segment:
+		case end == e.End:
+			e.fileEnd = endsWithExtent
+		case e.fileEnd == endsWithExtent:
+			e.fileEnd = fileEndUnknown
+		}
+	})
 }
 
 // trimUnlessOpen is trimSegment for a caller that makes no use of an open segment.

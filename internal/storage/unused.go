@@ -101,7 +101,7 @@ func (s *Store) mayReach(g segment.Segment, offset uint64) (bool, error) {
 	}
 	var end uint64
 	s.withMutex(func() {
-		if e := s.logs[g.Log].findExtent(g.Start); e != nil && e.segment == g && e.isWholeFile {
+		if e := s.logs[g.Log].findExtent(g.Start); e != nil && e.segment == g && e.fileEnd == endsWithExtent && !e.isOpen {
 			end = e.End
 		}
 	})

@@ -143,7 +143,13 @@ func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches 
 		s.withMutex(func() {
 			writer.isWriting = false
 			// The batches may have reached the device all the same, and be their last copy one day.
-			e.isWholeFile = false
+			e.fileEnd, e.stampState = endsWithFailedWrite, stampRecorded
+			if writer.overwritesSpare() {
+				e.fileEnd = fileEndUnknown
+			}
+			if !e.IsEmpty() {
+				s.spares.failedSegments[e.segment] = true
+			}
 			s.closeWriter(writer)
 		})
 		if filesystem.IsNoSpace(err) {
@@ -215,6 +221,7 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 			}
 			writer = s.newWriter(segment.Segment{Disk: spare.Disk, Log: first.Log, Start: first.Offset, ID: spare.ID})
 			writer.spare = spare
+			writer.extent.fileEnd = endsWithOldContent
 			s.overwriters[writer.extent.segment] = writer
 		}
 	}
@@ -224,7 +231,7 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 			return nil, 0, ErrNoSpace
 		}
 		writer = s.newWriter(segment.New(s.runtime, d, first.Log, first.Offset, 0))
-		writer.extent.isTrimmed = true
+		writer.extent.fileEnd = endsWithExtent
 	}
 	s.writers = append(slices.DeleteFunc(s.writers, func(open *segmentWriter) bool { return open == writer }), writer)
 	writer.isWriting = true
@@ -245,7 +252,7 @@ func (s *Store) newWriter(g segment.Segment) *segmentWriter {
 		s.closeWriter(s.writers[0])
 	}
 	return &segmentWriter{extent: &extent{
-		Range: rangeset.Range{Start: g.Start, End: g.Start}, segment: g, builder: index.NewBuilder(g.Log, g.Start), isOpen: true, isWholeFile: true,
+		Range: rangeset.Range{Start: g.Start, End: g.Start}, segment: g, builder: index.NewBuilder(g.Log, g.Start), isOpen: true, stampState: stampDue,
 	}}
 }
 

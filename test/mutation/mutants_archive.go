@@ -17,7 +17,8 @@ var _ = registerMutants([]mutant{
 		{"storage/replace.go", "return handle.Sync()", "return nil"},
 	}},
 	{"R17", "A file that another extent uses is deleted with its packed part", testID{"internal/storage", "TestReclassifiedDiskGetsThePacksOfAnyOtherServer"}, []edit{
-		{"storage/replace.go", "if e.isWholeFile {", "if true {"},
+		{"storage/remove.go", "g.Start >= replaced.Start && ", ""},
+		{"storage/remove.go", "end <= replaced.End {", "true {"},
 	}},
 	{"R17", "Reclamation trusts a pack that it has not read", testID{"internal/storage", "TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation"}, []edit{
 		{"storage/reclaim.go", "if damaged, err := s.verifyPack(view, selectWholeFile); err != nil || len(damaged) > 0 {", "if false {"},

@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		{"base/filesystem/durable.go", "return file.Sync()", "if file.Sync() != nil { return file.Sync() }; return nil"},
 	}},
 	{"R5", "A file is written again after an error", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
-		{"storage/write.go", "e.isWholeFile = false\n\t\t\ts.closeWriter(writer)", "e.isWholeFile = false"},
+		{"storage/write.go", "= true\n\t\t\t}\n\t\t\ts.closeWriter(writer)", "= true\n\t\t\t}"},
 	}},
 	{"R5", "A record is acknowledged from the file whose sync failed", nameScript("TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError"), []edit{
 		{"base/filesystem/durable.go", "return file.Sync()", "_ = file.Sync(); return nil"},

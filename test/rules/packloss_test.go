@@ -356,9 +356,12 @@ func TestPackIsCompletedFromSegmentsThatLackOneBatch(t *testing.T) {
 		}
 		path, offset := s.a.findPayload(formatMarker(1)[1:])
 		s.a.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes, make([]byte, 8))
+		// In some interleavings both blobs share a batch. The last blob never does.
+		s.a.corruptPayload(formatMarker(len(shared.payloads) - 1))
 		s.declareCommonLosses(shared.epoch, false)
 		expectEqual(s, "a holds the previous blob", s.a.holdsPayload(shared.payloads[0]), true)
 		s.rebuildCatalogs()
+		expectEqual(s, "packs after a power loss", len(s.a.listLogFiles(shared.epoch, ".pack")), 0)
 		s.waitUntilComplete(s.a)
 		s.expectReadableExcept(shared, 1)
 		s.expectNoFurtherRepair()

@@ -87,3 +87,60 @@ func TestP1RestoreOfOneExtentKeepsTheOtherOfARestoredSegment(t *testing.T) {
 		})
 	}
 }
+
+func TestR14ServerIsNotCompleteUntilItsCopiedFilesAreRead(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.appendBlob("copied blob")
+		s.restartAll()
+		s.waitForFinalSeals()
+		s.sleep(time.Second)
+		s.c.kill()
+		path, _ := s.c.findPayload("copied blob")
+		s.c.disks.Rewrite(path, s.c.disks.Content(path))
+		isReadBlocked := true
+		s.c.injectDiskError = func(operation memoryfilesystem.Operation, candidate string) error {
+			if isReadBlocked && operation == memoryfilesystem.OperationRead && candidate == path {
+				return syscall.ENOMEM
+			}
+			return nil
+		}
+		s.c.start()
+		s.expectIncomplete(s.c, 5*time.Second)
+		// The scan delays neither an epoch nor its seal.
+		s.waitForMembers(s.machines...)
+		s.waitForFinalSeals()
+		isReadBlocked = false
+		s.waitUntilComplete(s.c)
+	})
+}
+
+func TestVerifyAdoptsAPackThatIsCopiedIntoARunningServer(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		receipt := s.appendBlob("archived blob")
+		epoch := s.readLatestProjection().Epoch
+		s.archiveEverything()
+		s.killAll()
+		path := s.a.listLogFiles(epoch, ".pack")[0]
+		backup := s.a.disks.Snapshot(path)
+		for _, m := range s.machines {
+			for _, candidate := range m.disks.ListFiles(dataDirectory) {
+				if strings.Contains(candidate, fmt.Sprintf("/logs/%010d-", epoch)) {
+					m.disks.Delete(candidate)
+				}
+			}
+			m.deleteCatalog()
+			m.start()
+		}
+		s.waitForMembers(s.machines...)
+		s.sleep(observationDuration)
+		s.a.disks.Restore(path, backup)
+		expectEqual(s, "unrepaired_bytes", s.a.verifyReplica().UnrepairedBytes, 0)
+		for _, m := range s.machines {
+			s.waitUntilComplete(m)
+		}
+		s.sendRead(receipt).expectData("archived blob")
+	})
+}

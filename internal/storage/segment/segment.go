@@ -185,41 +185,36 @@ func (g Segment) MeasureForRecovery(needsSync bool) (end uint64, err error) {
 	return g.Start + uint64(size), err
 }
 
+// ReadStamp returns the stamp of the file.
+func (g Segment) ReadStamp() (filesystem.Stamp, error) {
+	return disk.ConfirmAbsence(g.Disk, func() (filesystem.Stamp, error) {
+		return disk.RetryTransient(func() (filesystem.Stamp, error) { return filesystem.ReadStamp(g.Disk.FileSystem, g.Path()) })
+	})
+}
+
 // FindEnd returns the log offset at which a file ends, or its start if it is absent.
 func (g Segment) FindEnd() (uint64, error) {
-	sizeBytes, err := disk.ConfirmAbsence(g.Disk, func() (int64, error) {
-		return disk.RetryTransient(func() (int64, error) { return MeasureFile(g.Disk, g.Path()) })
-	})
+	stamp, err := g.ReadStamp()
 	if disk.IsAbsent(err) {
 		return g.Start, nil
 	}
-	return cmp.Or(g.PackEnd, g.Start+uint64(sizeBytes)), err
+	return cmp.Or(g.PackEnd, g.Start+uint64(stamp.SizeBytes)), err
 }
 
-// MeasureStoredEnd returns the log offset at which a file ends. That is the start of a pack that is shorter than its header states.
-func (g Segment) MeasureStoredEnd(class diskqueue.Class) (uint64, error) {
+// MeasureStoredEnd returns the log offset at which a file ends, and its stamp. That offset is the start of a pack that is shorter than its header states.
+func (g Segment) MeasureStoredEnd(class diskqueue.Class) (end uint64, stamp filesystem.Stamp, err error) {
 	file, err := g.openRaw(class, filesystem.Direct)
 	if err != nil {
-		return 0, err
+		return 0, stamp, err
 	}
 	defer file.Close()
-	sizeBytes, err := disk.RetryTransient(file.Size)
+	stamp, err = disk.RetryTransient(file.Stamp)
 	if err != nil || !g.IsPack() {
-		return g.Start + uint64(sizeBytes), err
+		return g.Start + uint64(stamp.SizeBytes), stamp, err
 	}
 	header, err := pack.Reader{ID: g.PackID(), File: retryingReader{file}}.ReadHeader()
-	if err != nil || uint64(sizeBytes) < header.FileBytes() {
-		return g.Start, err
+	if err != nil || uint64(stamp.SizeBytes) < header.FileBytes() {
+		return g.Start, stamp, err
 	}
-	return g.PackEnd, nil
-}
-
-// MeasureFile returns the size of the file at path on d.
-func MeasureFile(d *disk.Disk, path string) (sizeBytes int64, err error) {
-	file, err := d.FileSystem.Open(path, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	return file.Size()
+	return g.PackEnd, stamp, nil
 }

@@ -71,12 +71,6 @@ func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
 	return g.Truncate(end)
 }
 
-// HasFooter reports whether Trim with the same arguments would find a footer or its copy.
-func (g Segment) HasFooter(fileBytes, syncedEnd uint64) (bool, error) {
-	_, isValid, err := g.findFooter(fileBytes, syncedEnd)
-	return isValid, err
-}
-
 func (g Segment) findFooter(fileBytes, syncedEnd uint64) (f footer, isValid bool, err error) {
 	if fileBytes < footerBytes || fileBytes%batch.Alignment != 0 {
 		return footer{}, false, nil
