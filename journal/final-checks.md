@@ -33,7 +33,6 @@ These ran on 8673fc72, beside the full CI.
 - With a paused member and no registry quorum, a 503 took 35 to 39 s instead of 30. The trigger was not isolated.
 - Registry writes of 1.5 to 4.5 s should block handovers, drains and the end of provisional seals ([hedge-1](bugs/hedge-1.md)).
 - A hang only in `close()` may escape `RunTask`.
-
 - The first SIGTERM does not end a `put` or `get` that waits for a FIFO.
 - `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)). Since fixed: [boundary-1](bugs/boundary-1.md).
 - Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries. Since fixed: [pinned-substitute](bugs/pinned-substitute.md).

@@ -46,11 +46,15 @@ func (s *Store) startFileCheck(d *disk.Disk) {
 			}
 		}
 	}
+	s.ensureDiskCheck(d).pending = extents
+}
+
+// ensureDiskCheck returns the check of d. The caller holds the mutex until it has added its extents.
+func (s *Store) ensureDiskCheck(d *disk.Disk) *diskCheck {
 	if position := slices.IndexFunc(s.fileCheck.checks, func(check *diskCheck) bool { return check.disk == d }); position >= 0 {
-		s.fileCheck.checks[position].pending = extents
-		return
+		return s.fileCheck.checks[position]
 	}
-	check := &diskCheck{disk: d, pending: extents}
+	check := &diskCheck{disk: d}
 	s.fileCheck.checks = append(s.fileCheck.checks, check)
 	s.tasks.Start(func() {
 		for e := s.takePendingExtent(check); e != nil; e = s.takePendingExtent(check) {
@@ -61,6 +65,7 @@ func (s *Store) startFileCheck(d *disk.Disk) {
 			handle.Release()
 		}
 	})
+	return check
 }
 
 // takePendingExtent ends check if it returns nil.

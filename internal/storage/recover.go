@@ -311,6 +311,11 @@ func (s *Store) adoptExtent(handle *catalog.Handle, e *extent, summary *index.Su
 		if isAdopted {
 			s.insertExtent(e, summary.Watermark)
 		}
+		// Its batches were not read. Recover ends with a check of all files.
+		if isAdopted && s.isRecovered {
+			check := s.ensureDiskCheck(e.segment.Disk)
+			check.pending = append(check.pending, e)
+		}
 	})
 	return isAdopted
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -95,6 +96,26 @@ func TestOlderVersionOfASegmentOffersNoOldContent(t *testing.T) {
 	runWithRestoredSegment(t, 2, func(m *archiveMachine, log *modelLog, _ string) {
 		m.start()
 		m.checkNoOldContent(log)
+	})
+}
+
+func TestSegmentThatARunningStoreAdoptsIsScanned(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		log := newFilledLog(1, 8, 'n')
+		m.start()
+		m.writeLog(log)
+		waitForBackgroundTasks()
+		m.kill()
+		path := m.findFiles(`\.log$`)[0]
+		m.clearBatch(path, 1, 0)
+		backup := m.disks.Snapshot(filepath.Dir(path))
+		m.disks.Delete(filepath.Dir(path))
+		m.disks.Delete(m.findFiles(`rows$`)[0])
+		m.start()
+		m.disks.Restore(filepath.Dir(path), backup)
+		m.AdoptFiles(nil)
+		waitForBackgroundTasks()
+		m.checkOnlyDamaged(log, 1)
 	})
 }
 

@@ -1,6 +1,6 @@
 # seed-15: a server never regained the index of a segment with an uncommitted end
 
-- **Found by:** simulation seed 67000001, during the fix of [epoch-3](epoch-3.md). No commit fails it, because that fix was rebased. It fails on 389f41d9 with the changes of eb745169 and 2481d58d applied.
+- **Found by:** simulation seed 67000001, during the fix of [epoch-3](epoch-3.md). It passes on the commit of that fix, which was rebased. It fails on 389f41d9 with the changes of eb745169 and 2481d58d applied.
 - **How it showed:** A server had the extent [0, 28672) of a log whose final length was 24576. Faults deleted its segment and damaged its index. The server then reported missing bytes forever, with an empty list of ranges.
 - **Cause:** Repair fetched the committed batches, but no peer had the last one. An index needs the metadata of every batch of its extent, so none was written, and a range without an index is no copy.
   Repair did not try again, because every visible byte was held.

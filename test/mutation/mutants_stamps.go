@@ -22,6 +22,9 @@ var _ = registerMutants([]mutant{
 	{"R14", "A segment with another stamp is not scanned", testID{"internal/storage", "TestSegmentThatWasClosedDuringItsBackupIsDamaged"}, []edit{
 		{"storage/filecheck.go", " && e.stamp == stamp", ""},
 	}},
+	{"R14", "An index that a running store adopts stands for its batches", testID{"internal/storage", "TestSegmentThatARunningStoreAdoptsIsScanned"}, []edit{
+		{"storage/recover.go", "isAdopted && s.isRecovered", "false"},
+	}},
 	{"R14", "A stamp omits the change time", testID{"internal/storage", "TestReplacedPackIsVerified"}, []edit{
 		{"storage/stamp.go", ", uint64(stamp.ChangeTimeNanoseconds)", ""},
 	}},
