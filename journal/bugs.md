@@ -109,7 +109,6 @@ so its passing at a later commit proves nothing.
 | 14001540, 3a07730 | [K8](bugs/K8.md) |
 | 14017926, 2207d63 | [record-7](bugs/record-7.md) |
 | 18013062, 8673fc72 and be346cd | Like [reply-1](bugs/reply-1.md): pinned appends timed out while a seal waited for `declare-lost disk`. Why the checker did not excuse them was not examined |
-| 67000001, with the fix of [epoch-3](bugs/epoch-3.md) | A server never regained a segment's index. The cause was not confirmed |
 
 Two limits are by design:
 

@@ -22,9 +22,6 @@ type bug struct {
 var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
-	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
-	{id: "backup-1", script: "backup_segment_closed_during_copy_counts_as_complete", isSlow: true},
-	{id: "backup-3", script: "backup_read_error_deletes_restored_segment", isSlow: true, needs: "strace"},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
 	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
 
