@@ -42,11 +42,11 @@ func (m *machine) clearBatch(path string, batchIndex, paddingBytes int) {
 	m.disks.Rewrite(path, append(content, make([]byte, paddingBytes)...))
 }
 
-// checkOnlyDamaged fails unless the files are checked, and exactly the batch at batchIndex is Damaged.
-func (m *machine) checkOnlyDamaged(log *modelLog, batchIndex int) {
+// checkSecondBatchDamaged fails unless the files are checked, and exactly that batch is Damaged.
+func (m *machine) checkSecondBatchDamaged(log *modelLog) {
 	m.t.Helper()
 	_, isChecked := m.ListUnreliable()
-	if actual, expected := m.State(log.id).Damaged, (rangeset.Set{log.batches[batchIndex].Range()}); !isChecked || !slices.Equal(actual, expected) {
+	if actual, expected := m.State(log.id).Damaged, (rangeset.Set{log.batches[1].Range()}); !isChecked || !slices.Equal(actual, expected) {
 		m.t.Errorf("Damaged = %v, is_checked=%t; expected %v and true", actual, isChecked, expected)
 	}
 }
@@ -66,7 +66,7 @@ func TestSegmentThatWasClosedDuringItsBackupIsDamaged(t *testing.T) {
 						} else {
 							m.start()
 						}
-						m.checkOnlyDamaged(log, 1)
+						m.checkSecondBatchDamaged(log)
 						m.losePower(nil)
 					}
 				})
@@ -88,7 +88,7 @@ func TestDamageOfAnOlderVersionSurvivesACrashAfterItsTrimming(t *testing.T) {
 		}
 		m.disks.Restore(rowsPath, rows)
 		m.startWithFinalLength(log)
-		m.checkOnlyDamaged(log, 1)
+		m.checkSecondBatchDamaged(log)
 	})
 }
 
@@ -115,7 +115,7 @@ func TestSegmentThatARunningStoreAdoptsIsScanned(t *testing.T) {
 		m.disks.Restore(filepath.Dir(path), backup)
 		m.AdoptFiles(nil)
 		waitForBackgroundTasks()
-		m.checkOnlyDamaged(log, 1)
+		m.checkSecondBatchDamaged(log)
 	})
 }
 
@@ -201,7 +201,7 @@ func TestUpgradeScansTheSegments(t *testing.T) {
 		m.writeUnstampedLog(log)
 		m.clearBatch(m.findFiles(`\.log$`)[0], 1, 0)
 		m.start()
-		m.checkOnlyDamaged(log, 1)
+		m.checkSecondBatchDamaged(log)
 	})
 }
 
