@@ -111,6 +111,11 @@ func testMirrorInBucket(t *testing.T, newCommand func(*testing.T, string, int) *
 	flags := listFlags(location, secretAccessKey)
 	testutil.RequireNoError(t, cluster.StartMirror(t.Context(), flags...))
 
+	withAdminToken := slices.Concat([]string{"mirror", "run", "--key-file", cluster.MirrorKeyFile()}, flags, cluster.ListClientFlags(cluster.TokenFile()))
+	if output, err := exec.CommandContext(t.Context(), clustertest.BuildExecutable(t), withAdminToken...).CombinedOutput(); err == nil || !bytes.Contains(output, []byte("role mirror")) {
+		t.Errorf("mirror run with an admin token: %v: %s; expected that it needs the role mirror", err, output)
+	}
+
 	config := cluster.ClientConfig()
 	config.Token, _ = cluster.IssueToken(t, access.RoleAppend, "lab")
 	instrument, err := client.New(config)

@@ -28,7 +28,7 @@ const (
 	roundInterval = time.Second
 	// maxRetryDelay bounds the delay after a failure, which starts at roundInterval and doubles.
 	maxRetryDelay = 4 * time.Second
-	// chunkMemoryBytes and maxPackUploads bound the memory: a pack upload takes 28 MiB.
+	// chunkMemoryBytes and maxPackUploads bound the memory: a pack upload takes 32 MiB.
 	chunkMemoryBytes = 384 << 20
 	maxPackUploads   = 8
 	// chainConcurrency is the number of chains whose objects are listed at once.
@@ -253,8 +253,8 @@ func (s *session) run(ctx context.Context) error {
 		case rollback != nil:
 			// The versions of a rolled-back map may be lower than the known one.
 			m, err := s.servers.discoverMap(ctx)
-			if err == nil && (m.Version > s.getMap().Version || m.Mirror != nil && m.Mirror.Generation > s.mirror.Generation) {
-				s.withMutex(func() { s.clusterMap = m })
+			if err == nil && (m.Mirror == nil && m.Version > s.getMap().Version || m.Mirror != nil && m.Mirror.Generation > s.mirror.Generation) {
+				return nil
 			}
 		default:
 			s.setProblem(&s.problems, activityLoad, s.addChains(ctx))

@@ -54,6 +54,7 @@ type chain struct {
 	// damage lists the damaged objects whose content the mirror may lack.
 	damage []damagedObject
 
+	startedPackCount int
 	// After a failure of the store, no chunk is fetched before retryTime.
 	retryTime  time.Time
 	retryDelay time.Duration

@@ -11,13 +11,26 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// fetchBytes is the size of each of the parallel requests for one chunk.
-const fetchBytes = 8 << 20
+// A gap is fetched in about pacedFetchCount requests over pacingDuration, within the bounds on their size. Fetching
+// each second's batches at once stalled the server's appends (journal/mirror.md). A long gap is hardly slowed.
+const (
+	minFetchBytes, maxFetchBytes = 512 << 10, 8 << 20
+	pacedFetchCount              = 64
+	pacingDuration               = 400 * time.Millisecond
+)
+
+// chunkFetch is a range to fetch for one chunk.
+type chunkFetch struct {
+	protocol.FetchRequest
+	// gapBytes is the length of the gap that starts with the range.
+	gapBytes uint64
+}
 
 // errArchived reports that a range is left to the upload of a pack.
 var errArchived = errors.New("the range is in a pack")
@@ -47,11 +60,23 @@ func (s *session) runChunkUploads(c *chain) {
 			s.progress.Notify()
 		}
 		log, missing := s.selectChunk(c)
+		if log == nil && !isPaused {
+			s.clearChunkProblem(c)
+		}
 		if log == nil || isPaused {
 			c.wakeUp.Wait(s.tasks.Context(), roundInterval)
 			continue
 		}
 		s.startChunkUpload(c, log, missing)
+	}
+}
+
+// clearChunkProblem forgets a failed upload once a pack has supplied its range, since no chunk may follow.
+func (s *session) clearChunkProblem(c *chain) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c.problems[activityChunks].err != nil && !slices.ContainsFunc(c.unfinished, func(log *logState) bool { return len(log.listGaps(log.covered)) > 0 }) {
+		c.problems[activityChunks].err = nil
 	}
 }
 
@@ -93,13 +118,15 @@ func (s *session) selectChunk(c *chain) (*logState, rangeset.Range) {
 // startChunkUpload fetches the first batches of missing, and starts their upload.
 func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Range) {
 	requested := rangeset.Range{Start: missing.Start, End: min(missing.End, missing.Start+layout.MaxChunkBytes)}
-	// Besides the batches, first the responses and then the compressed chunk are in memory.
-	s.chunkMemory.acquire(2 * requested.Length())
+	// One copy of the chunk is in memory throughout. Beside it are first another copy, and then the store's buffers.
+	uploadMemory := requested.Length() + objectstore.EstimatePutMemory(requested.Length())
+	fetchMemory := max(uploadMemory, 2*requested.Length())
+	s.chunkMemory.acquire(fetchMemory)
 	var batches *buffer.Buffer
 	var isArchived bool
 	failed := missing
 	err := tryEach(s.listSources(c), func(address string) (err error) {
-		batches, err = s.fetchChunk(address, log, requested)
+		batches, err = s.fetchChunk(address, log, requested, missing.Length())
 		if damaged, isDamaged := errors.AsType[*damagedBatchError](err); isDamaged {
 			failed = damaged.batch
 		}
@@ -114,7 +141,7 @@ func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Ran
 		s.setProblem(&c.problems, activityFetch, fmt.Errorf("no server supplies range %v of the log of epoch %d: %w", failed, log.id.Number, err))
 	}
 	if err != nil || isArchived {
-		s.chunkMemory.release(2 * requested.Length())
+		s.chunkMemory.release(fetchMemory)
 		return
 	}
 	key := s.newKey(layout.Key{Kind: layout.KindChunk, Chain: c.id, Log: log.id, Range: rangeset.Range{Start: requested.Start, End: requested.Start + uint64(len(batches.Bytes))}})
@@ -122,13 +149,13 @@ func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Ran
 	s.tasks.Go(func() {
 		content := repository.CompressChunk(batches.Bytes)
 		batches.Release()
-		s.chunkMemory.release(requested.Length())
+		s.chunkMemory.release(fetchMemory - uploadMemory)
 		err := s.checkUploadable()
 		if err == nil {
 			err = s.repository.Write(s.tasks.Context(), key, content.Bytes)
 		}
 		content.Release()
-		s.chunkMemory.release(requested.Length())
+		s.chunkMemory.release(uploadMemory)
 		s.finishChunkUpload(c, log, key, err)
 	})
 }
@@ -152,8 +179,8 @@ func (s *session) finishChunkUpload(c *chain, log *logState, key layout.Key, err
 }
 
 // fetchChunk returns the whole, valid batches at the start of requested, of which there is at least one.
-func (s *session) fetchChunk(address string, log *logState, requested rangeset.Range) (*buffer.Buffer, error) {
-	request := protocol.FetchRequest{LogRange: protocol.LogRange{Log: log.id, Range: requested}, Mode: protocol.FetchRaw, AvoidsPacks: true}
+func (s *session) fetchChunk(address string, log *logState, requested rangeset.Range, gapBytes uint64) (*buffer.Buffer, error) {
+	request := chunkFetch{protocol.FetchRequest{LogRange: protocol.LogRange{Log: log.id, Range: requested}, Mode: protocol.FetchRaw, AvoidsPacks: true}, gapBytes}
 	batches, err := s.fetchBatches(address, request)
 	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal {
 		return batches, err
@@ -186,7 +213,7 @@ type damagedBatchError struct {
 	batch rangeset.Range
 }
 
-func (s *session) fetchBatches(address string, request protocol.FetchRequest) (*buffer.Buffer, error) {
+func (s *session) fetchBatches(address string, request chunkFetch) (*buffer.Buffer, error) {
 	data, err := s.fetchPrefix(address, request)
 	length := 0
 	for length < len(data.Bytes) {
@@ -211,23 +238,28 @@ func (s *session) fetchBatches(address string, request protocol.FetchRequest) (*
 }
 
 // fetchPrefix returns the unverified prefix of the range that the server supplies, and the failure that ended it, if any.
-func (s *session) fetchPrefix(address string, request protocol.FetchRequest) (data *buffer.Buffer, err error) {
+func (s *session) fetchPrefix(address string, request chunkFetch) (data *buffer.Buffer, err error) {
 	client, requested := s.servers.findClient(address, laneChunks), request.Range
+	fetchBytes := min(max(request.gapBytes/pacedFetchCount/batch.Alignment*batch.Alignment, minFetchBytes), maxFetchBytes)
+	interval := pacingDuration * time.Duration(fetchBytes) / time.Duration(request.gapBytes)
 	var calls []*transport.Call
 	for start := requested.Start; start < requested.End; start += fetchBytes {
 		request.Range = rangeset.Range{Start: start, End: min(start+fetchBytes, requested.End)}
-		calls = append(calls, client.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, s.Runtime.NewSignal()))
+		if start > requested.Start {
+			s.tasks.Sleep(interval)
+		}
+		calls = append(calls, client.Start(protocol.TypeFetch, transport.EncodeJSON(request.FetchRequest), nil, s.Runtime.NewSignal()))
 	}
 	data = buffer.Get(int(requested.Length()))
 	length := 0
 	for index, call := range calls {
-		isContiguous := err == nil && length == index*fetchBytes
+		isContiguous := err == nil && length == index*int(fetchBytes)
 		if isContiguous && !call.Wait(s.tasks.Context(), fetchTimeout) {
 			client.DisconnectIfSilent(fetchTimeout)
 		}
 		body, callErr := call.Finish()
 		if isContiguous && callErr == nil {
-			length += copy(data.Bytes[length:min(length+fetchBytes, len(data.Bytes))], body.Bytes)
+			length += copy(data.Bytes[length:min(length+int(fetchBytes), len(data.Bytes))], body.Bytes)
 		} else if isContiguous {
 			err = callErr
 		}

@@ -28,22 +28,31 @@ func (s *session) runPackUploads(c *chain) {
 	for pass := 0; s.checkUploadable() == nil; pass++ {
 		var logs []*logState
 		var hasFailed bool
+		var startedCount int
 		s.withMutex(func() {
+			startedCount = c.startedPackCount
 			if c.ready != nil {
 				logs = slices.Clone(c.unfinished)
 			}
 			hasFailed = c.problems[activityPacks].err != nil
 		})
-		// A server that is being repaired lacks packs, so each pass asks another.
+		// A server that is being repaired lacks packs, so each pass starts with another.
 		addresses := s.listSources(c)
+		addresses = slices.Concat(addresses[pass%len(addresses):], addresses[:pass%len(addresses)])
 		var deletionErr error
 		for _, log := range logs {
-			s.startPackUploads(c, log, addresses[pass%len(addresses)], hasFailed)
+			addresses = s.startPackUploads(c, log, addresses, hasFailed)
 			if !s.isRepair {
 				deletionErr = cmp.Or(deletionErr, s.deleteCoveredChunks(c, log))
 			}
 		}
 		s.setProblem(&c.problems, activityDeletion, deletionErr)
+		s.withMutex(func() {
+			// The pack that failed is no longer needed, or no longer exists.
+			if hasFailed && len(addresses) > 0 && c.startedPackCount == startedCount {
+				c.problems[activityPacks].err = nil
+			}
+		})
 		if retryDelay = increaseDelay(retryDelay); !hasFailed && deletionErr == nil {
 			retryDelay = roundInterval
 		}
@@ -61,10 +70,11 @@ func (s *session) fetchPackList(address string, log *logState, ranges rangeset.S
 	return packs, err
 }
 
-// startPackUploads starts an upload for each pack of log that a server lists and the mirror lacks. After
-// a failure it runs one at a time, so that a full or unreachable store costs the servers little.
-func (s *session) startPackUploads(c *chain, log *logState, address string, isSequential bool) {
-	for cursor := uint64(0); s.checkUploadable() == nil; {
+// startPackUploads starts an upload for each pack of log that the first of addresses lists and the mirror lacks.
+// After a failure it runs one at a time, so that a full or unreachable store costs the servers little. It
+// returns the addresses for the rest of the pass, which are none once the store has failed.
+func (s *session) startPackUploads(c *chain, log *logState, addresses []string, isSequential bool) []string {
+	for cursor := uint64(0); len(addresses) > 0 && s.checkUploadable() == nil; {
 		var unpacked rangeset.Set
 		s.withMutex(func() {
 			held := log.packed
@@ -76,20 +86,25 @@ func (s *session) startPackUploads(c *chain, log *logState, address string, isSe
 		if len(unpacked) == 0 {
 			break
 		}
-		// The position's poll reports a silent chain.
-		packs, _ := s.fetchPackList(address, log, unpacked)
+		packs, err := s.fetchPackList(addresses[0], log, unpacked)
+		if err != nil {
+			// The position's poll reports a silent chain.
+			addresses = addresses[1:]
+			continue
+		}
 		if len(packs) == 0 || packs[len(packs)-1].End <= cursor {
 			break
 		}
 		cursor = packs[len(packs)-1].End
 		for _, r := range packs {
 			if !s.startPackUpload(c, log, r, isSequential) {
-				return
+				return nil
 			}
 		}
 	}
 	// A pack may have become segments again, or its only server may be gone.
 	s.withMutex(func() { log.archived = log.archived.Intersect(log.uploadingPacks) })
+	return addresses
 }
 
 // startPackUpload returns false if the pass should end, because the store has failed.
@@ -100,6 +115,7 @@ func (s *session) startPackUpload(c *chain, log *logState, r rangeset.Range, isS
 		hasFailed = !isSequential && c.problems[activityPacks].err != nil
 		if isAccepted = !hasFailed && log.acceptsPack(r) && !slices.ContainsFunc(log.uploadingPacks, r.Overlaps); isAccepted {
 			log.uploadingPacks = log.uploadingPacks.Add(r)
+			c.startedPackCount++
 		}
 	})
 	if !isAccepted {

@@ -117,7 +117,13 @@ func (p *serverPool) discoverMap(ctx context.Context) (newest *cluster.Map, err 
 	p.mutex.Unlock()
 	results, failures := make([]*cluster.Map, len(addresses)), make([]error, len(addresses))
 	platform.RunParallel(p.config.Runtime, len(addresses), len(addresses), func(index int) {
-		results[index], failures[index] = p.fetchMap(ctx, addresses[index], 0)
+		// Another role would get a map without the revoked tokens.
+		failures[index] = p.callJSON(ctx, addresses[index], protocol.TypeListPacks, protocol.PackListRequest{}, nil)
+		if errors.Is(failures[index], protocol.PermissionDenied) {
+			failures[index] = fmt.Errorf("%w; the mirror needs a token with the role mirror", failures[index])
+		} else if failures[index] == nil {
+			results[index], failures[index] = p.fetchMap(ctx, addresses[index], 0)
+		}
 	})
 	for _, m := range results {
 		if m != nil && newest != nil && m.ClusterID != newest.ClusterID {

@@ -122,6 +122,14 @@ func (s *S3) classifyError(key string, err error) error {
 	return protocol.Errorf(protocol.Unavailable, "store %s, key %q: %v", s, key, err)
 }
 
+// EstimatePutMemory returns the most that any Store holds in memory during the Put of sizeBytes before encryption.
+func EstimatePutMemory(sizeBytes uint64) uint64 {
+	if sizeBytes < smallObjectBytes/2 {
+		return 2 * smallObjectBytes
+	}
+	return partBytes
+}
+
 // The payload is not signed, because every object is read back.
 var putOptions = minio.PutObjectOptions{DisableContentSha256: true}
 

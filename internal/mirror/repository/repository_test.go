@@ -1,0 +1,205 @@
+package repository_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const latestFixture = "version-1"
+
+func generateKeys(t testing.TB) (repository.Keys, []byte) {
+	content, err := repository.GenerateKeyFile()
+	testutil.RequireNoError(t, err)
+	keys, err := repository.ParseKeys(content)
+	testutil.RequireNoError(t, err)
+	return keys, content
+}
+
+// observedStore calls afterListing after each listing of chunks or packs.
+type observedStore struct {
+	objectstore.Store
+	afterListing func()
+}
+
+func (s observedStore) List(ctx context.Context, directory string, visit func(objectstore.Object)) error {
+	err := s.Store.List(ctx, directory, visit)
+	if strings.Contains(directory, "/chunks/") || strings.Contains(directory, "/packs/") {
+		s.afterListing()
+	}
+	return err
+}
+
+func TestReadFileSurvivesTheReplacementOfAChunk(t *testing.T) {
+	for remainingCount := 1; remainingCount <= 2; remainingCount++ {
+		f := loadFixture(t, latestFixture)
+		packPath := f.locate(f.listKeys(t, layout.KindPack)[0])
+		testutil.RequireNoError(t, os.Rename(packPath, packPath+".tmp"))
+		count := 0
+		store := observedStore{f.store, func() {
+			if count++; count != remainingCount {
+				return
+			}
+			testutil.RequireNoError(t, os.Rename(packPath+".tmp", packPath))
+			for _, key := range f.listKeys(t, layout.KindChunk) {
+				testutil.RequireNoError(t, f.repository.Delete(t.Context(), key))
+			}
+		}}
+		if actual, _, err := f.readBlob(t, store, f.blobs[0]); err != nil || actual != f.blobs[0].Content {
+			t.Errorf("with the replacement after listing %d: read = %q, %v; expected %q", remainingCount, actual, err, f.blobs[0].Content)
+		}
+	}
+}
+
+func TestReadFileIgnoresBytesBeyondAFinalSeal(t *testing.T) {
+	for _, isFinal := range []bool{true, false} {
+		f := loadFixture(t, latestFixture)
+		key := f.listKeys(t, layout.KindProjection)[1]
+		second, err := f.repository.ReadProjection(t.Context(), key)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.Remove(f.locate(key)))
+		second.Seals = []cluster.Seal{{Epoch: 1}}
+		if !isFinal {
+			second.Seals[0].PendingMembers = []string{"server-0"}
+		}
+		shortened := cluster.NewProjection(second.Configuration)
+		key.Log = shortened.ID()
+		testutil.RequireNoError(t, f.repository.Write(t.Context(), key, shortened.Encoded()))
+
+		actual, warnings, err := f.readBlob(t, f.store, f.blobs[0])
+		if isFinal && (actual != "" || !errors.Is(err, protocol.Unavailable) || !strings.Contains(warnings, "beyond the final seal")) {
+			t.Errorf("final seal: read = %q, %v, with the warnings %q; expected %v and a warning", actual, err, warnings, protocol.Unavailable)
+		}
+		if !isFinal && (err != nil || actual != f.blobs[0].Content) {
+			t.Errorf("provisional seal: read = %q, %v; expected %q", actual, err, f.blobs[0].Content)
+		}
+	}
+}
+
+func TestReadFileNeverReturnsDamagedBytes(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f := loadFixture(t, latestFixture)
+		packKey := f.listKeys(t, layout.KindPack)[0]
+		for _, key := range append(f.listKeys(t, layout.KindChunk), packKey) {
+			content, err := os.ReadFile(f.locate(key))
+			testutil.RequireNoError(t, err)
+			if index := random.IntN(len(content)); random.IntN(2) == 0 {
+				content = content[:index]
+			} else {
+				content[index] ^= 1 << random.IntN(8)
+			}
+			testutil.RequireNoError(t, os.WriteFile(f.locate(key), content, 0o600))
+		}
+		for _, blob := range f.blobs {
+			if actual, _, err := f.readBlob(t, f.store, blob); actual != "" || !errors.Is(err, protocol.ChecksumMismatch) {
+				t.Errorf("seed=%d: read of %+v = %q, %v; expected %v", seed, blob, actual, err, protocol.ChecksumMismatch)
+			}
+		}
+	}
+}
+
+// substitutingStore stores the previous upload in place of each later one.
+type substitutingStore struct {
+	objectstore.Store
+	previous []byte
+}
+
+func (s *substitutingStore) Put(ctx context.Context, key string, content io.Reader) (err error) {
+	uploaded, err := io.ReadAll(content)
+	if s.previous == nil {
+		s.previous = uploaded
+	}
+	return errors.Join(err, s.Store.Put(ctx, key, bytes.NewReader(s.previous)))
+}
+
+func TestWriteComparesWhatItReadsBack(t *testing.T) {
+	f, ctx := loadFixture(t, latestFixture), t.Context()
+	r, err := repository.Open(ctx, &substitutingStore{Store: f.store}, f.keys, f.repository.Root)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, r.Write(ctx, layout.Key{Kind: layout.KindCheckpoint}, []byte("first")))
+	for index, content := range []string{"other", "fir", "first and more"} {
+		if err := r.Write(ctx, layout.Key{Kind: layout.KindCheckpoint, Attempt: uint64(index + 1)}, []byte(content)); !errors.Is(err, protocol.ChecksumMismatch) {
+			t.Errorf("Write of %q = %v, expected %v", content, err, protocol.ChecksumMismatch)
+		}
+	}
+	if _, err := r.WritePack(ctx, f.listKeys(t, layout.KindChunk)[0].WithKind(layout.KindPack), strings.NewReader("other"), 5); !errors.Is(err, protocol.ChecksumMismatch) {
+		t.Errorf("WritePack = %v, expected %v", err, protocol.ChecksumMismatch)
+	}
+}
+
+func TestRotationKeepsEarlierObjectsReadable(t *testing.T) {
+	f, ctx := loadFixture(t, latestFixture), t.Context()
+	next, _ := generateKeys(t)
+	escrow, _ := generateKeys(t)
+	if err := repository.Initialize(ctx, f.store, next, escrow, f.repository.Root, rand.Uint64); !errors.Is(err, protocol.PermissionDenied) {
+		t.Errorf("Initialize without the earlier key = %v, expected %v", err, protocol.PermissionDenied)
+	}
+	f.keys = append(next, f.keys...)
+	testutil.RequireNoError(t, repository.Initialize(ctx, f.store, f.keys, escrow, f.repository.Root, rand.Uint64))
+	f.checkBlobs(t)
+
+	key := layout.Key{Kind: layout.KindCheckpoint}
+	writer, err := repository.Open(ctx, f.store, f.keys, f.repository.Root)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, writer.WriteJSON(ctx, key, 1))
+	reader, err := repository.Open(ctx, f.store, escrow, f.repository.Root)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, reader.ReadJSON(ctx, key, new(int)))
+	if err := f.repository.ReadJSON(ctx, key, new(int)); err == nil {
+		t.Error("the earlier key decrypts a new object")
+	}
+}
+
+func TestOpenRefusesALaterFormat(t *testing.T) {
+	f := loadFixture(t, latestFixture)
+	later := layout.Generation{Format: layout.FormatVersion + 1, Root: f.repository.Root}
+	testutil.RequireNoError(t, f.repository.WriteJSON(t.Context(), layout.Key{Kind: layout.KindGeneration, Number: 9}, later))
+	if _, err := repository.Open(t.Context(), f.store, f.keys, f.repository.Root); err == nil || !strings.Contains(err.Error(), "use a newer release") {
+		t.Errorf("Open = %v, expected a refusal of the format", err)
+	}
+}
+
+func TestParseKeysAcceptsAFileAsEditorsSaveIt(t *testing.T) {
+	first, _ := generateKeys(t)
+	second, _ := generateKeys(t)
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pick := func(values ...string) string { return values[random.IntN(len(values))] }
+		text := pick("", "\ufeff")
+		for _, line := range []string{pick("", "# a comment"), first[0].String(), "", second[0].String()} {
+			text += pick("", " ", "\t") + line + pick("\n", "\r\n", " \n")
+		}
+		keys, err := repository.ParseKeys([]byte(strings.TrimRight(text, pick("", "\r\n"))))
+		if err != nil || len(keys) != 2 || keys[0].String() != first[0].String() || keys[1].String() != second[0].String() {
+			t.Fatalf("seed=%d: ParseKeys = %d keys, %v; expected both in order", seed, len(keys), err)
+		}
+	}
+	for _, text := range []string{"", "# no key", first[0].Recipient().String(), first[0].String()[:60]} {
+		if _, err := repository.ParseKeys([]byte(text)); err == nil || strings.Contains(err.Error(), first[0].String()[20:40]) {
+			t.Errorf("ParseKeys of %d bytes = %v, expected an error that quotes no key", len(text), err)
+		}
+	}
+}
+
+func FuzzParseKeys(f *testing.F) {
+	_, content := generateKeys(f)
+	f.Add(content)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if keys, err := repository.ParseKeys(content); (err == nil) != (len(keys) > 0) {
+			t.Errorf("ParseKeys = %d keys, %v; expected keys or an error", len(keys), err)
+		}
+	})
+}
