@@ -57,6 +57,8 @@ type profile struct {
 	favorsPowerLoss bool
 	// hasRollback allows a rollback of the registry, and so no replacement of a server.
 	hasRollback bool
+	// hasMirror runs agents that copy the cluster to a faulty store. drawProfile never sets it.
+	hasMirror bool
 }
 
 func drawProfile(s *scheduler.Scheduler) profile {

@@ -70,6 +70,8 @@ type simulation struct {
 	records   recordIndex
 	slots     slotLedger
 	imitation imitationState
+	// mirror is nil unless the profile has one.
+	mirror *mirrorState
 }
 
 // clientHost is one client instance on its own host.
@@ -108,8 +110,14 @@ func (s *simulation) runPhases() error {
 		s.startWorker(ctx, c)
 	}
 	s.injectFaults()
-	if err := s.checkRecovery(stopWorkload); err != nil || s.profile.memoryDivisor == 0 {
+	if err := s.checkRecovery(stopWorkload); err != nil {
 		return err
+	}
+	if s.profile.hasMirror {
+		return s.checkMirror()
+	}
+	if s.profile.memoryDivisor == 0 {
+		return nil
 	}
 	return s.waitUntil(convergenceTimeout, s.checkMemoryReleased)
 }
@@ -137,6 +145,11 @@ func (s *simulation) startCluster() error {
 	if s.profile.hasSpare {
 		clusterMap.Spares = s.addServers(1)
 		clusterMap.SpareDelaySeconds = 3
+	}
+	if s.profile.hasMirror {
+		if err := s.startMirror(clusterMap); err != nil {
+			return err
+		}
 	}
 	s.slots = slotLedger{initial: clusterMap.Chains, owned: map[ownedIdentity][]batchID{}}
 	s.registry = newRegistryStore(s, clusterMap)
