@@ -41,15 +41,37 @@ func (t *topology) mayUseCluster(clusterID string) bool {
 	return t.pinnedClusterID == "" || clusterID == t.pinnedClusterID
 }
 
-// checkFirstCluster fails unless the client may adopt first, which is the map of the endpoint at address.
-func (t *topology) checkFirstCluster(address string, first *cluster.Map) error {
-	switch {
-	case !t.mayUseCluster(first.ClusterID):
-		return protocol.Errorf(ErrUnavailable, "server %s belongs to cluster %q, expected %q", address, first.ClusterID, t.pinnedClusterID)
-	case t.pinnedClusterID == "" && t.isUnencrypted:
-		return t.checkMajorityCluster(address, first)
+// checkDirectCluster fails if the server of a direct view, which uses no map, is not in the pinned cluster.
+func (o *operation) checkDirectCluster() error {
+	t, address := o.client.topology, o.client.direct.address
+	if t.pinnedClusterID == "" {
+		return nil
+	}
+	request := transport.EncodeJSON(protocol.TopologyRequest{MapFormat: cluster.LatestFormat})
+	body, err := o.callServer(address, protocol.TypeTopology, request, nil, o.deadline)
+	if err != nil {
+		return o.classifyFailure(err)
+	}
+	var response protocol.TopologyResponse
+	if err := decodeJSON(body, &response); err != nil {
+		return err
+	}
+	return t.checkPinnedCluster(address, response.ClusterID)
+}
+
+func (t *topology) checkPinnedCluster(address, clusterID string) error {
+	if !t.mayUseCluster(clusterID) {
+		return protocol.Errorf(ErrUnavailable, "server %s belongs to cluster %q, expected %q", address, clusterID, t.pinnedClusterID)
 	}
 	return nil
+}
+
+// checkFirstCluster fails unless the client may adopt first, which is the map of the endpoint at address.
+func (t *topology) checkFirstCluster(address string, first *cluster.Map) error {
+	if t.pinnedClusterID == "" && t.isUnencrypted {
+		return t.checkMajorityCluster(address, first)
+	}
+	return t.checkPinnedCluster(address, first.ClusterID)
 }
 
 // checkMajorityCluster fails unless more endpoints belong to the cluster of first than

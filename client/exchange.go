@@ -387,6 +387,9 @@ func (e *exchange) run() error {
 }
 
 func (o *operation) callDirect(r request) error {
+	if err := o.checkDirectCluster(); err != nil {
+		return err
+	}
 	requestType, payload, _ := r.describe()
 	if payload != nil {
 		payload.Retain()

@@ -58,6 +58,18 @@ func TestPinnedClientIgnoresEveryOtherCluster(t *testing.T) {
 	})
 }
 
+func TestDirectViewChecksThePinnedCluster(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		direct := c.Direct(m.clusterMap.Chains[0].Servers[0].Address, 1)
+		for clusterID, expected := range map[string]error{m.clusterMap.ClusterID: nil, "foreign": ErrUnavailable} {
+			c.topology.pinnedClusterID = clusterID
+			if _, err := direct.Append(t.Context(), "prefix", []byte("x")); !errors.Is(err, expected) {
+				t.Errorf("cluster_id=%s: error = %v, expected %v", clusterID, err, expected)
+			}
+		}
+	})
+}
+
 // New opens no connection.
 func TestClusterIDIsRequiredBeyondLoopbackWithoutTLS(t *testing.T) {
 	remote := []string{"127.0.0.1:1", "store.invalid:1"}

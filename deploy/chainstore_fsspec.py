@@ -7,6 +7,7 @@ import contextlib
 import glob
 import os
 import pathlib
+import posixpath
 import re
 import shutil
 import ssl
@@ -18,7 +19,7 @@ from typing import Any
 
 import aiohttp
 import yarl
-from fsspec.asyn import AbstractAsyncStreamedFile, sync_wrapper
+from fsspec.asyn import AbstractAsyncStreamedFile, AsyncFileSystem, sync_wrapper
 from fsspec.implementations.http import HTTPFileSystem
 from fsspec.implementations.local import make_path_posix, trailing_sep
 from fsspec.mapping import FSMap
@@ -86,6 +87,9 @@ class ChainstoreFileSystem(HTTPFileSystem):
 
     # HTTPFileSystem binds ls to its own _ls, which parses the links of the HTML index.
     ls = sync_wrapper(_ls)
+
+    # HTTPFileSystem takes "?" literally, as the start of a query.
+    _glob = AsyncFileSystem._glob
 
     async def _list_directory(self, name: str) -> list[dict[str, Any]]:
         session = await self.set_session()
@@ -158,6 +162,11 @@ class ChainstoreFileSystem(HTTPFileSystem):
             name = await self._expand_path(name, recursive, maxdepth)
             local_path = other_paths(name, root, exists=is_below_root)
             check_contained(root, local_path)
+        # fsspec puts the objects of a list into one directory, where equal base names would overwrite each other.
+        if not isinstance(name, str):
+            is_paired = isinstance(local_path, list)
+            sources = name if is_paired else await self._expand_path(name, recursive, maxdepth)
+            check_distinct_destinations(sources, local_path if is_paired else [posixpath.basename(source.rstrip("/")) for source in sources])
         return await super()._get(name, local_path, recursive=recursive, maxdepth=maxdepth, **options)
 
     async def _get_file(self, name: str, local_path: Any, *arguments: Any, **options: Any) -> None:
@@ -192,6 +201,14 @@ class ChainstoreFile(AbstractBufferedFile):
 class ChainstoreAsyncFile(AbstractAsyncStreamedFile):
     async def _fetch_range(self, start: int, end: int) -> bytes:
         return await self.fs._cat_file(self.path, min(start, self.size), min(end, self.size), **self.kwargs)
+
+
+def check_distinct_destinations(names: list[str], destinations: list[Any]) -> None:
+    owners: dict[str, str] = {}
+    for name, destination in zip(names, destinations):
+        owner = owners.setdefault(str(destination), name)
+        if owner != name:
+            raise ValueError(f"{owner!r} and {name!r} would both be saved as {str(destination)!r}; pass a list with one local path for each name")
 
 
 def get_readable_size(info: dict[str, Any], mode: str) -> int:

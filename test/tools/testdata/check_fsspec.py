@@ -24,6 +24,7 @@ assert filesystem.isdir(directory) and not filesystem.isfile(directory)
 assert not filesystem.exists("lab1/run-7/empty#absent")
 expected = sorted(name for name in entries if name.startswith(directory + "/") and name.endswith(".txt"))
 assert expected and filesystem.glob(directory + "/*.txt") == expected
+assert filesystem.glob("lab1/run-?/notes/*.tx?") == expected
 
 children = {name: entry for name, entry in entries.items() if name.rpartition("/")[0] == directory}
 assert filesystem.ls(directory, detail=False) == sorted(children)
@@ -61,6 +62,13 @@ copy_directory = Path.home() / "lab1/run-7"
 filesystem.get("lab1/run-7", str(copy_directory), recursive=True)
 copies = {str(path.relative_to(Path.home())): path.read_bytes() for path in copy_directory.rglob("*") if path.is_file()}
 assert copies == {name: Path(name.removeprefix("lab1/")).read_bytes() for name in entries}
+
+equal_base_names = ["lab1/run-7/d[1]/f", "lab1/run-7/d1/f"]
+expect_error(ValueError, filesystem.get, equal_base_names, str(Path.home() / "flat") + "/")
+expect_error(ValueError, filesystem.get, equal_base_names, [str(Path.home() / "flat")] * 2)
+assert not (Path.home() / "flat").exists()
+filesystem.get(expected, [str(Path.home() / "listed" / name) for name in expected])
+assert all((Path.home() / "listed" / name).read_bytes() == copies[name] for name in expected)
 
 # A socket that is bound and does not listen refuses every connection.
 refusing_socket = socket.socket()
