@@ -64,7 +64,7 @@ func (n *node) checkSameRegistry(peer *peerState) error {
 		if !slices.Contains(peer.configuredAddresses, own.Address) {
 			return fmt.Errorf("it belongs to another registry: its --peers are %q, without %s", peer.configuredAddresses, own.Address)
 		}
-	// An earlier release, or a member without a quorum, reveals only its membership.
+	// A member without a quorum reveals only its membership.
 	case slices.ContainsFunc(peer.members, func(member membership.Member) bool { return own.ownsAnyURL(member.PeerURLs) }):
 	default:
 		for _, member := range peer.members {

@@ -159,7 +159,6 @@ func (p *pass) listOffers(log cluster.EpochID, ranges rangeset.Set) (offers []pa
 		}
 		var response protocol.PackListResponse
 		err := peer.Control.CallJSON(context.Background(), protocol.TypeListPacks, protocol.PackListRequest{Log: log, Ranges: ranges}, &response, holdingsTimeout)
-		// A server of the first release refuses the request.
 		p.hasNoPacks[peer] = err != nil || !response.HasPacks
 		for _, location := range response.Packs {
 			index := slices.IndexFunc(offers, func(offer packOffer) bool { return offer.Range == location.Range })

@@ -34,7 +34,7 @@ type WriteRequest struct {
 	// IsRetry must be set if an earlier attempt with this request ID may be stored on this chain.
 	IsRetry bool
 	// IsPinned makes a retry without a key fail unless the head can prove that no earlier attempt
-	// is stored. It shares its bit with hop 1, which earlier releases ignore without a key.
+	// is stored. It shares its bit with hop 1, which needs a key.
 	IsPinned bool
 	// Hop counts the forwards that a keyed append has followed. At hop 0 the chain must
 	// own the key's slot.

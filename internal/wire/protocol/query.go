@@ -36,7 +36,7 @@ const (
 	// QueryRequest returns, in log order, the records with Key, or with Request if
 	// Key is zero. It may omit records that their writer has acknowledged. Unless Name is
 	// empty, it returns only the records of that name or, if Name ends in "/", of the names
-	// directly below it. Earlier releases ignore Name.
+	// directly below it.
 	QueryRequest QueryKind = "request"
 )
 
