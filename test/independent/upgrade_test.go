@@ -131,7 +131,7 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 			run := localRun{
 				outputDirectory: t.TempDir(),
 				load:            load.Options{Seed: seed, WorkerCount: upgradeWorkerCount, Interval: 20 * time.Millisecond, BytesPerSecond: upgradeBytesPerSecond, MaxBytes: upgradeMaxBytes},
-				faults:          faults.Options{UpgradeBinary: newBinary, EpisodeNames: []string{"pause-heads", "kill-chain", "empty-disk", "kill-head-in-handover"}},
+				faults:          faults.Options{UpgradeBinary: newBinary, EpisodeNames: []string{"pause-heads", "kill-chain", "empty-disk", "kill-head-in-handover", "scans"}},
 			}
 			arguments := []string{"--s3", "--archive-disks", "2", "--base-port", reserveBasePort(t), "--secure=" + strconv.FormatBool(name == "tls")}
 			err := faults.RunDevCluster(t.Context(), oldBinary, run.joinPath("cluster"), arguments, func(cluster *faults.Cluster) error {

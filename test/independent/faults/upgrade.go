@@ -22,7 +22,7 @@ func planUpgrade(binary string, mixed []episode) (plan []episode) {
 	for host := range hostCount {
 		plan = append(plan, episode{name: UpgradeEpisodeName, inject: func(i *injector, ctx context.Context) error { return i.upgradeHost(ctx, host, binary) }})
 		if host < hostCount-1 {
-			plan = append(plan, episode{name: "refused-format", inject: (*injector).expectFormatRefusal, isLoadOnly: true})
+			plan = append(plan, episode{name: "refused-format", inject: (*injector).expectFormatRefusal})
 			plan = append(plan, mixed...)
 		}
 	}
