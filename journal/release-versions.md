@@ -46,9 +46,12 @@ A heartbeat still sends `counts_failed_disks`, which 2f5e6884 reads.
 
 ## Check
 
-`TestRollingUpgradeKeepsEveryPromise` on 3 shared cores, with 2 chains, S3 and archive disks. Each run had 15 episodes, of which 8 were faults beside mixed releases.
+`TestRollingUpgradeKeepsEveryPromise` on 3 shared cores, with 2 chains, S3 and archive disks. Each run had 17 episodes, of which 8 were faults and 2 were scans with `verify` beside mixed releases.
 
 | Run | Operations | Receipts of the old Go client and command | Result |
 | --- | --- | --- | --- |
-| Without TLS | 83,212 | 9,467 | Every promise passed. No old append failed while a host was upgraded |
-| With TLS | 73,575 | 8,306 | The same |
+| Without TLS | 85,262 | 9,779 | Every promise passed. No old append failed while a host was upgraded |
+| With TLS | 83,663 | 9,377 | The same |
+
+Six earlier runs violated no promise either. One failed because R18 had no assertion: its only episode lasted 15 ms. The scans replaced that.
+In a real cluster of 785233b, one upgraded server stayed out and raised the alarm while appends continued. With all three upgraded, the chain was healthy and had its data.
