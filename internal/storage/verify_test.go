@@ -2,15 +2,18 @@ package storage_test
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 // interceptedFileSystem calls beforeOpen, which may block, with the path of each Open.
@@ -37,8 +40,11 @@ func TestVerifyFromRepeatsAfterARebuildReplacesAnExtent(t *testing.T) {
 		var triggerPath atomic.Value
 		m.config.FileSystem = interceptedFileSystem{m.config.FileSystem, func(path string) {
 			if triggerPath.CompareAndSwap(path, "") {
+				// The file check would otherwise find the damage of the adopted copy first.
+				m.setFault(failMatching(`\.log$`, syscall.ENOMEM, math.MaxInt, memoryfilesystem.OperationRead))
 				failCatalog(errors.New("injected failure"))
 				waitForBackgroundTasks()
+				m.clearFault()
 			}
 		}}
 		_, log := m.startWithLog()
