@@ -63,10 +63,24 @@ Reading the code found these:
 - With a `read` token, the agent would have uploaded a map without its revoked tokens. It now checks its role first.
 - A failed upload stayed in `status` forever if a pack then supplied its range and the chain was idle.
 
+A testing model that had not written the code found these on real processes, within 20 minutes of the first version:
+
+| Finding | Change |
+| --- | --- |
+| After `disable`, and `enable` with an empty store, `mirror wait` trusted the reports about the old store. Both had generation 1 | Each `enable` draws an ID for the map and the store, and only reports with it count |
+| `mirror verify --key-file escrow.key` uploaded packs that the agent's key could not read | The `generation` record has both recipients |
+| A pack that was truncated to 0 bytes counted until its monthly sample | The key of its record has its size |
+| After a rollback, a read joined two generations' writes of one reservation into bytes that never existed | It refuses, unless `--generation` selects one |
+| After a chain's loss and its waiver, the final seal at 0 hid everything that only the mirror had | The error names `--beyond-seal`. The default keeps R20; refusing the waiver belongs to the restore |
+| A pack with a lost first block was unreadable, since age returns no `io.EOF` beyond the end, and was not uploaded once declared lost | Both are fixed, and the payloads of a run with a lost index are read by their blocks' checksums |
+| A server of the previous release committed the map without its `mirror` field, and `enable` succeeded | The command checks the servers' formats too |
+| Intact blobs of a segment's lost range are not mirrored | [Open](bugs/mirror-1.md) |
+
+The simulation had none of these: it has one store, one key pair and no declared range.
+
 Mutants that only rare seeds killed were moved to scripted tests: a damaged pack that no agent had read occurred in 1 of 16 seeds, because the simulated archiver overtakes the chunks.
 
 ## Left open
 
 - `mirror read` searches a log's packs in order. A catalog of the mirror, which reads during a restore need anyway, would remove that.
-- Ranges that were declared lost count as mirrored, although their batches may have intact records.
 - `mirror verify` replaces a damaged map or revocation list without naming it, and ignores a damaged `generation` record while its twin is valid.

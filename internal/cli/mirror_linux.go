@@ -176,6 +176,9 @@ func (c *mirrorVerifyCommand) Run(env *environment) error {
 		case result.MissingBytes > 0:
 			outcome = "completed"
 		}
+		if result.LostBytes > 0 {
+			outcome += fmt.Sprintf(", except %s that were declared lost", humanize.Bytes(result.LostBytes))
+		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", result.Chain, humanize.Bytes(result.CommittedBytes), humanize.Bytes(result.MissingBytes), len(result.DamagedObjects), outcome)
 		damage = append(damage, result.DamagedObjects...)
 	}
@@ -186,9 +189,11 @@ func (c *mirrorVerifyCommand) Run(env *environment) error {
 }
 
 type mirrorReadCommand struct {
-	File   string `arg:"" help:"File name from a receipt."`
-	Offset uint64 `arg:"" help:"Offset of the first byte."`
-	Length uint64 `arg:"" help:"Number of bytes. The range may span blobs."`
+	File       string `arg:"" help:"File name from a receipt."`
+	Offset     uint64 `arg:"" help:"Offset of the first byte."`
+	Length     uint64 `arg:"" help:"Number of bytes. The range may span blobs."`
+	Generation uint32 `placeholder:"N" help:"Read only this generation (default: all, unless they disagree)."`
+	BeyondSeal bool   `help:"Also return bytes beyond the final seal of their log, which the cluster has given up with --waive-proof."`
 	storeFlags
 }
 
@@ -205,6 +210,7 @@ func (c *mirrorReadCommand) Run(env *environment) error {
 		}
 	}
 	output := bufio.NewWriter(env.stdout)
-	err = repository.ReadFile(env.ctx, store, keys, repository.FileRange{File: c.File, Offset: c.Offset, Length: c.Length}, output, warn)
+	target := repository.FileRange{File: c.File, Offset: c.Offset, Length: c.Length, Generation: c.Generation, ReadsBeyondSeal: c.BeyondSeal}
+	err = repository.ReadFile(env.ctx, store, keys, target, output, warn)
 	return cmp.Or(err, output.Flush())
 }

@@ -189,6 +189,20 @@ func TestMirrorNamesTheCauseOfARefusal(t *testing.T) {
 	s.newCommand("mirror", "wait").requireFailure("invalid argument", "has no mirror")
 }
 
+func TestMirrorCountsOnlyTheStoreThatWasLastEnabled(t *testing.T) {
+	t.Parallel()
+	s := startMirroredCluster(t, 1)
+	s.appendMirrored(100)
+	s.run("mirror", "disable")
+	// The agent keeps running with the first store.
+	s.store = t.TempDir()
+	s.newStoreCommand("enable", "--escrow-key-file", s.cluster.MirrorEscrowKeyFile()).waitForExit()
+	s.requireUnmirrored("is not the one that", "mirror", "wait", "--wait", "2s")
+	s.startAgent()
+	s.run("mirror", "wait")
+	s.checkBlobs()
+}
+
 func TestMirrorNeedsArchiveDisks(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()

@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		{"mirror/agent/chain.go", "ready.history.IsFinal(log.id), described", "log.id.Number < ready.history.Length(), described"},
 	}},
 	{"R20", "A reader returns bytes beyond a final seal", testID{"internal/mirror/repository", "TestReadFileIgnoresBytesBeyondAFinalSeal"}, []edit{
-		{"mirror/repository/fileread.go", "p.Location.Batch.End > finalLength", "false"},
+		{"mirror/repository/fileread.go", "p.Location.Batch.End > finalLength && !f.ReadsBeyondSeal", "false"},
 	}},
 	{"R20", "A final seal below the mirror's length is uploaded", mirrorRollbackTest, []edit{
 		{"mirror/agent/poll.go", "!seal.IsFinal() || seal.Length >= mirroredEnd", "true"},
@@ -65,7 +65,13 @@ var _ = registerMutants([]mutant{
 		{"mirror/agent/load.go", "addChunk(damaged.key, false)", "addChunk(damaged.key, true)"},
 	}},
 	{"R22", "A pack counts without its record", testID{"internal/mirror/agent", "TestPackCountsOnlyWithItsRecord"}, []edit{
-		{"mirror/agent/load.go", "case kind != \"\":\n\t\t\tpacks = append(packs, storedPack{entry, kind})", "case kind != layout.KindIncomplete:\n\t\t\tpacks = append(packs, storedPack{entry, layout.KindVerified})"},
+		{"mirror/agent/load.go", `case record.kind == "":`, "case record.kind == \"\":\n\t\t\tpacks = append(packs, storedPack{entry, layout.KindVerified})"},
+	}},
+	{"R22", "A truncated pack counts", testID{"internal/mirror/agent", "TestPackCountsOnlyWithItsRecord"}, []edit{
+		{"mirror/agent/load.go", "record.encryptedBytes != uint64(entry.SizeBytes)", "false"},
+	}},
+	{"R22", "A report about another store counts", mirrorCoverageTest, []edit{
+		{"wire/protocol/mirror.go", " && r.EnableID == mirror.EnableID", ""},
 	}},
 	{"R23", "A chunk is deleted for a pack that another process has read", mirrorDeletionTest, []edit{
 		{"mirror/agent/packs.go", "err := s.verifyPack(ctx, storedPack{entry, layout.KindVerified})", "var err error"},

@@ -13,6 +13,9 @@ const DefaultMirrorAgent = "default"
 type Mirror struct {
 	// Generation selects the part of the store that the agents write. The first one is 1.
 	Generation uint32 `json:"generation"`
+	// EnableID is drawn by each command that enables the mirror, which leaves it in the store. So an agent with
+	// another store, or an earlier copy of this one, cannot start, and what it reported earlier does not count.
+	EnableID uint64 `json:"enable_id"`
 	// Agents are those besides DefaultMirrorAgent.
 	Agents []MirrorAgent `json:"agents,omitempty"`
 }

@@ -173,7 +173,7 @@ func (s *session) newKey(key layout.Key) layout.Key {
 // open reads what the store holds.
 func (s *session) open(ctx context.Context) (err error) {
 	root := layout.Root{ClusterID: s.clusterMap.ClusterID, Generation: s.mirror.Generation}
-	if s.repository, err = repository.Open(ctx, s.Store, s.Keys, root); err != nil {
+	if s.repository, err = repository.OpenForUpload(ctx, s.Store, s.Keys, root, s.mirror.EnableID); err != nil {
 		return err
 	}
 	if err := s.loadMetadata(ctx); err != nil {
@@ -253,7 +253,7 @@ func (s *session) run(ctx context.Context) error {
 		case rollback != nil:
 			// The versions of a rolled-back map may be lower than the known one.
 			m, err := s.servers.discoverMap(ctx)
-			if err == nil && (m.Mirror == nil && m.Version > s.getMap().Version || m.Mirror != nil && m.Mirror.Generation > s.mirror.Generation) {
+			if err == nil && (m.Mirror == nil && m.Version > s.getMap().Version || m.Mirror != nil && !reflect.DeepEqual(m.Mirror, s.mirror)) {
 				return nil
 			}
 		default:

@@ -80,6 +80,8 @@ type logState struct {
 	length  uint64
 	isFinal bool
 	lost    rangeset.Set
+	// excused is the part of lost that no pack on the servers can add to the mirror.
+	excused rangeset.Set
 
 	// covered is what counts as mirrored: packed, the valid chunks, and the unaffected batches of incomplete packs.
 	covered rangeset.Set
@@ -106,9 +108,9 @@ func (c *chain) findLog(id cluster.EpochID) *logState {
 	return c.logs[id]
 }
 
-// listGaps returns the committed ranges that are neither in held nor declared lost.
+// listGaps returns the committed ranges that are neither in held nor excused.
 func (l *logState) listGaps(held rangeset.Set) rangeset.Set {
-	return held.Gaps(rangeset.Range{End: l.length}).Subtract(l.lost)
+	return held.Gaps(rangeset.Range{End: l.length}).Subtract(l.excused)
 }
 
 func (l *logState) addCoverage(added rangeset.Set) {
@@ -131,7 +133,7 @@ func (c *chain) setReady(ready *position, described *cluster.Chain) {
 	}
 	c.unfinished = slices.DeleteFunc(c.unfinished, func(log *logState) bool {
 		log.length, log.isFinal, log.lost = ready.history.VisibleLength(log.id, ready.committedBytes), ready.history.IsFinal(log.id), described.ListLostRanges(log.id.Number)
-		return log.isFinal && len(log.listGaps(log.packed)) == 0 && len(log.chunks) == 0
+		return log.isFinal && len(log.chunks) == 0 && len(log.listGaps(log.packed.Union(log.skippedPacks).Intersect(log.covered))) == 0
 	})
 }
 
@@ -157,7 +159,7 @@ func (c *chain) describeCoverage() *protocol.MirrorCoverage {
 			coverage.Epoch = c.ready.history.FindID(log.id.Number - 1)
 			break
 		}
-		held := log.covered.Union(log.lost)
+		held := log.covered.Union(log.excused)
 		coverage.Logs = append(coverage.Logs, protocol.MirroredLog{Epoch: log.id.Number, PrefixBytes: held.ContiguousEnd(0), HeldBytes: held.Length()})
 	}
 	return coverage

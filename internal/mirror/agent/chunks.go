@@ -108,7 +108,7 @@ func (s *session) selectChunk(c *chain) (*logState, rangeset.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, log := range c.unfinished {
-		if missing := log.listGaps(log.covered.Union(log.uploadingChunks).Union(log.archived).Union(log.deferred)); len(missing) > 0 && c.ready != nil {
+		if missing := log.listGaps(log.covered.Union(log.uploadingChunks).Union(log.archived).Union(log.deferred).Union(log.lost)); len(missing) > 0 && c.ready != nil {
 			return log, missing[0]
 		}
 	}

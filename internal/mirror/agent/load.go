@@ -135,9 +135,13 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 
 // listPacks joins the packs of c with their records.
 func (s *session) listPacks(ctx context.Context, c *chain) (packs []storedPack, damage []damagedObject, err error) {
-	recordKinds := map[layout.Key]layout.Kind{}
+	type packRecord struct {
+		kind           layout.Kind
+		encryptedBytes uint64
+	}
+	records := map[layout.Key]packRecord{}
 	for _, kind := range []layout.Kind{layout.KindVerified, layout.KindIncomplete, layout.KindDamaged} {
-		if err := s.repository.List(ctx, kind.ChainPrefix(c.id), func(entry repository.Entry) { recordKinds[entry.LocatePack()] = kind }); err != nil {
+		if err := s.repository.List(ctx, kind.ChainPrefix(c.id), func(entry repository.Entry) { records[entry.LocatePack()] = packRecord{kind, entry.Number} }); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -145,13 +149,17 @@ func (s *session) listPacks(ctx context.Context, c *chain) (packs []storedPack, 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, entry := range entries {
-		switch kind := recordKinds[entry.Key]; {
+		switch record := records[entry.Key]; {
 		case c.rejectedPacks[entry.Key] != nil:
 			damage = append(damage, damagedObject{entry.Key, c.rejectedPacks[entry.Key]})
-		case kind == layout.KindDamaged:
+		case record.kind == layout.KindDamaged:
 			damage = append(damage, damagedObject{entry.Key, s.repository.NewDamageError(entry.Key, errors.New("it has failed a read"))})
-		case kind != "":
-			packs = append(packs, storedPack{entry, kind})
+		case record.kind == "":
+		case record.encryptedBytes != uint64(entry.SizeBytes):
+			cause := fmt.Errorf("it has %d bytes, expected %d", entry.SizeBytes, record.encryptedBytes)
+			damage = append(damage, damagedObject{entry.Key, s.repository.NewDamageError(entry.Key, cause)})
+		default:
+			packs = append(packs, storedPack{entry, record.kind})
 		}
 	}
 	return packs, damage, err
@@ -198,7 +206,7 @@ func (s *session) addPack(ctx context.Context, log *listedLog, stored storedPack
 }
 
 func (s *session) readPackRecord(ctx context.Context, stored storedPack) (record layout.PackRecord, err error) {
-	recordKey := stored.WithKind(stored.recordKind)
+	recordKey := stored.LocateRecord(stored.recordKind, stored.SizeBytes)
 	if err = s.repository.ReadJSON(ctx, recordKey, &record); err == nil && record.Key != stored.String() {
 		err = s.repository.NewDamageError(recordKey, fmt.Errorf("it describes %.200q", record.Key))
 	}
@@ -213,7 +221,7 @@ func (c *chain) applyInventory(listed inventory, earlierChunks map[layout.Key]bo
 	for id, log := range c.logs {
 		found := listed.findLog(id)
 		log.covered, log.packed = found.covered.Union(log.added), found.packed.Union(log.readBack)
-		log.skippedPacks, log.unreadPacks = found.incompletePacks, found.packsWithChunks
+		log.skippedPacks, log.unreadPacks, log.excused = found.incompletePacks, found.packsWithChunks, nil
 		newChunks := slices.DeleteFunc(log.chunks, func(key layout.Key) bool { return earlierChunks[key] || slices.Contains(found.chunks, key) })
 		log.chunks = append(found.chunks, newChunks...)
 	}

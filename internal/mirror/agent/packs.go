@@ -42,6 +42,7 @@ func (s *session) runPackUploads(c *chain) {
 		var deletionErr error
 		for _, log := range logs {
 			addresses = s.startPackUploads(c, log, addresses, hasFailed)
+			s.excuseLostRanges(c, log)
 			if !s.isRepair {
 				deletionErr = cmp.Or(deletionErr, s.deleteCoveredChunks(c, log))
 			}
@@ -68,6 +69,28 @@ func (s *session) fetchPackList(address string, log *logState, ranges rangeset.S
 		packs = append(packs, location.Range)
 	}
 	return packs, err
+}
+
+// excuseLostRanges stops waiting for the ranges that were declared lost, unless a pack has their intact records and is not mirrored yet.
+func (s *session) excuseLostRanges(c *chain, log *logState) {
+	var unsettled rangeset.Set
+	s.withMutex(func() { unsettled = log.lost.Subtract(log.excused) })
+	if len(unsettled) == 0 {
+		return
+	}
+	var packs []rangeset.Range
+	hasAnswer := false
+	for _, address := range s.listSources(c) {
+		listed, err := s.fetchPackList(address, log, unsettled)
+		packs, hasAnswer = append(packs, listed...), hasAnswer || err == nil
+	}
+	s.withMutex(func() {
+		packs = slices.DeleteFunc(packs, func(r rangeset.Range) bool { return !log.acceptsPack(r) || log.packed.Contains(r) })
+		if hasAnswer {
+			log.excused = log.excused.Union(unsettled.Subtract(rangeset.Collect(packs)))
+		}
+	})
+	s.progress.Notify()
 }
 
 // startPackUploads starts an upload for each pack of log that the first of addresses lists and the mirror lacks.
@@ -169,7 +192,7 @@ func (s *session) uploadPack(c *chain, log *logState, r rangeset.Range) (isSourc
 		}
 		s.Logger.Warn("no server has a valid copy of some blocks of a pack", "chain", c.id, "pack", source.id.String(), "invalid_bytes", stream.invalid.Length())
 	}
-	if err := s.repository.WriteJSON(ctx, key.WithKind(recordKind), record); err != nil {
+	if err := s.repository.WriteJSON(ctx, key.LocateRecord(recordKind, record.EncryptedBytes), record); err != nil {
 		return false, err
 	}
 	s.withMutex(func() {

@@ -66,7 +66,7 @@ func (p *problemSet) findProblem(now time.Time, minDuration time.Duration) error
 }
 
 func (s *session) newReport(chainID uint32, problem error) protocol.MirrorReport {
-	report := protocol.MirrorReport{ClusterID: s.clusterMap.ClusterID, Chain: chainID, Generation: s.mirror.Generation}
+	report := protocol.MirrorReport{ClusterID: s.clusterMap.ClusterID, Chain: chainID, Generation: s.mirror.Generation, EnableID: s.mirror.EnableID}
 	if problem != nil {
 		text := problem.Error()
 		report.Problem = strings.ToValidUTF8(text[:min(len(text), protocol.MaxMirrorProblemBytes)], "")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -83,7 +82,7 @@ func openFixture(t *testing.T, mirror cluster.Mirror) *uploadFixture {
 	}
 	f.Name, f.Config.Store, f.Keys, f.mirror = cluster.DefaultMirrorAgent, f, generateKeys(), &mirror
 	root := layout.Root{ClusterID: servertest.ClusterID, Generation: mirror.Generation}
-	testutil.RequireNoError(t, repository.Initialize(t.Context(), f, f.Keys, generateKeys(), root, rand.Uint64))
+	testutil.RequireNoError(t, repository.Initialize(t.Context(), f, f.Keys, generateKeys(), root, mirror.EnableID))
 	testutil.RequireNoError(t, f.open(t.Context()))
 	return f
 }
@@ -160,9 +159,9 @@ func TestChunkNeedsACoveringPackThatThisProcessHasRead(t *testing.T) {
 			key := layout.Key{Kind: layout.KindPack, Log: f.projections[0].ID(), Range: rangeset.Range{End: testCase.packBytes}}
 			record, err := f.repository.WritePack(ctx, key, strings.NewReader("pack"), 4)
 			testutil.RequireNoError(t, err)
-			testutil.RequireNoError(t, f.repository.WriteJSON(ctx, key.WithKind(layout.KindVerified), record))
+			testutil.RequireNoError(t, f.repository.WriteJSON(ctx, key.LocateRecord(layout.KindVerified, record.EncryptedBytes), record))
 			if testCase.isDamaged {
-				testutil.RequireNoError(t, f.Store.Put(ctx, f.repository.Root.Prefix()+key.String(), strings.NewReader("damage")))
+				testutil.RequireNoError(t, f.Store.Put(ctx, f.repository.Root.Prefix()+key.String(), strings.NewReader(strings.Repeat("x", int(record.EncryptedBytes)))))
 			}
 			_, err = f.loadChain(ctx, f.chains[0])
 			testutil.RequireNoError(t, err)
@@ -200,8 +199,13 @@ func testPackRecord(t *testing.T) {
 	record, err := f.repository.WritePack(ctx, key, strings.NewReader("pack"), 4)
 	testutil.RequireNoError(t, err)
 	checkCoverage("without a record", 0)
-	testutil.RequireNoError(t, f.repository.WriteJSON(ctx, key.WithKind(layout.KindVerified), record))
+	testutil.RequireNoError(t, f.repository.WriteJSON(ctx, key.LocateRecord(layout.KindVerified, record.EncryptedBytes), record))
 	checkCoverage("with its record", batchBytes)
+	truncated := key
+	truncated.Range, truncated.Attempt = rangeset.Range{End: 2 * batchBytes}, 3
+	testutil.RequireNoError(t, f.Store.Put(ctx, f.repository.Root.Prefix()+truncated.String(), strings.NewReader("")))
+	testutil.RequireNoError(t, f.repository.WriteJSON(ctx, truncated.LocateRecord(layout.KindVerified, record.EncryptedBytes), record))
+	checkCoverage("beside a truncated pack", batchBytes)
 	damageKey := layout.Key{Kind: layout.KindDamaged, Log: key.Log, Range: key.Range, Number: key.Attempt, Attempt: 2}
 	testutil.RequireNoError(t, f.repository.WriteJSON(ctx, damageKey, layout.DamageRecord{Key: key.String()}))
 	checkCoverage("after another process has found it damaged", 0)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -18,6 +19,8 @@ type ChainResult struct {
 	// MissingBytes of them were in no valid object. That includes the agent's lag. UnrepairedBytes still are.
 	MissingBytes    uint64 `json:"missing_bytes"`
 	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
+	// LostBytes were declared lost and are in no valid batch of the mirror, although some of their records may be intact.
+	LostBytes uint64 `json:"lost_bytes"`
 	// DamagedObjects describes the damaged objects that no other one had replaced.
 	DamagedObjects []string `json:"damaged_objects,omitempty"`
 }
@@ -52,7 +55,7 @@ func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Du
 	}
 	s.withMutex(func() {
 		for index, c := range chains {
-			results[index].CommittedBytes, results[index].MissingBytes = s.countBytes(c, targets[index])
+			results[index].CommittedBytes, results[index].MissingBytes, _ = s.countBytes(c, targets[index])
 		}
 	})
 	for isComplete := false; !isComplete && err == nil; err = cmp.Or(err, ctx.Err()) {
@@ -62,8 +65,9 @@ func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Du
 		isComplete = true
 		s.withMutex(func() {
 			for index, c := range chains {
-				_, results[index].UnrepairedBytes = s.countBytes(c, targets[index])
-				if results[index].UnrepairedBytes > 0 || c.ready == nil {
+				_, results[index].UnrepairedBytes, results[index].LostBytes = s.countBytes(c, targets[index])
+				awaitsPack := slices.ContainsFunc(c.unfinished, func(log *logState) bool { return len(log.lost.Subtract(log.excused)) > 0 })
+				if results[index].UnrepairedBytes > 0 || c.ready == nil || awaitsPack {
 					isComplete = false
 					err = cmp.Or(err, s.findVerifyFailure(c, timeout))
 				}
@@ -121,13 +125,16 @@ func (s *session) findVerifyFailure(c *chain, timeout time.Duration) error {
 	return s.describeRollback()
 }
 
-// countBytes returns the length of the logs of c at target, and how much of that the mirror lacks. It needs the mutex.
-func (s *session) countBytes(c *chain, target *position) (committedBytes, missingBytes uint64) {
+// countBytes returns the length of the logs of c at target and how much of that the mirror lacks, both without the
+// ranges that were declared lost, and how much it lacks of those. It needs the mutex.
+func (s *session) countBytes(c *chain, target *position) (committedBytes, missingBytes, lostBytes uint64) {
 	for epoch := range target.history.Length() {
 		id := target.history.FindID(epoch + 1)
-		committed := s.clusterMap.Chains[c.id].ListLostRanges(id.Number).Gaps(rangeset.Range{End: target.history.VisibleLength(id, target.committedBytes)})
+		lost, covered := s.clusterMap.Chains[c.id].ListLostRanges(id.Number), c.findLog(id).covered
+		committed := lost.Gaps(rangeset.Range{End: target.history.VisibleLength(id, target.committedBytes)})
 		committedBytes += committed.Length()
-		missingBytes += committed.Subtract(c.findLog(id).covered).Length()
+		missingBytes += committed.Subtract(covered).Length()
+		lostBytes += lost.Subtract(covered).Length()
 	}
-	return committedBytes, missingBytes
+	return committedBytes, missingBytes, lostBytes
 }

@@ -66,8 +66,8 @@ const (
 // Key names an object within its Root. The fields that its Kind does not use are zero.
 type Key struct {
 	Kind Kind
-	// Number is the sequence of a generation record, the version of a map, the Unix milliseconds
-	// of a checkpoint, or the attempt of the pack that a damage record describes.
+	// Number is the sequence of a generation record, the version of a map, the Unix milliseconds of a checkpoint, the
+	// attempt of the pack that a damage record describes, or the encrypted size of the pack of another record.
 	Number uint64
 	// Name is that of a revocation list.
 	Name  string
@@ -78,18 +78,19 @@ type Key struct {
 	Attempt uint64
 }
 
-// WithKind returns the key of another kind with the same fields.
-func (k Key) WithKind(kind Kind) Key {
-	k.Kind = kind
+// LocateRecord returns the key of the KindVerified or KindIncomplete record of the pack k.
+func (k Key) LocateRecord(kind Kind, encryptedBytes int64) Key {
+	k.Kind, k.Number = kind, uint64(encryptedBytes)
 	return k
 }
 
 // LocatePack returns the key of the pack that the record k describes.
 func (k Key) LocatePack() Key {
 	if k.Kind == KindDamaged {
-		k.Attempt, k.Number = k.Number, 0
+		k.Attempt = k.Number
 	}
-	return k.WithKind(KindPack)
+	k.Kind, k.Number = KindPack, 0
+	return k
 }
 
 // Prefix returns the start of all keys of kind k.
@@ -111,7 +112,7 @@ func (k Key) String() string {
 		return fmt.Sprintf("%s/%s.%016x", k.Kind, k.Name, k.Attempt)
 	case KindProjection:
 		return fmt.Sprintf("%s%08x-%016x.%016x", k.Kind.ChainPrefix(k.Chain), k.Log.Number, k.Log.Checksum, k.Attempt)
-	case KindDamaged:
+	case KindVerified, KindIncomplete, KindDamaged:
 		return fmt.Sprintf("%s%016x-%016x.%016x.%016x", k.Kind.LogPrefix(k.Chain, k.Log), k.Range.Start, k.Range.End, k.Number, k.Attempt)
 	}
 	return fmt.Sprintf("%s%016x-%016x.%016x", k.Kind.LogPrefix(k.Chain, k.Log), k.Range.Start, k.Range.End, k.Attempt)
@@ -137,7 +138,7 @@ func ParseKey(text string) (key Key, isValid bool) {
 	case KindProjection, KindChunk, KindPack, KindVerified, KindIncomplete, KindDamaged:
 		key.Chain, key.Log = uint32(values[0]), cluster.EpochID{Number: values[1], Checksum: values[2]}
 		isValid = key.Chain < cluster.MaxChainCount && key.Log.Number > 0
-		if key.Kind == KindDamaged {
+		if key.Kind == KindVerified || key.Kind == KindIncomplete || key.Kind == KindDamaged {
 			key.Number = values[5]
 		}
 		if key.Kind != KindProjection {

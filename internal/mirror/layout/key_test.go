@@ -23,7 +23,7 @@ func drawKey(random *rand.Rand) Key {
 	case KindRevocations:
 		key.Name = fmt.Sprintf("%016x%016x", drawNumber(), drawNumber())
 		return key
-	case KindDamaged:
+	case KindVerified, KindIncomplete, KindDamaged:
 		key.Number = drawNumber()
 	}
 	key.Chain, key.Log = random.Uint32N(cluster.MaxChainCount), cluster.EpochID{Number: max(drawNumber(), 1), Checksum: drawNumber()}

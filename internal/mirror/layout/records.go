@@ -11,7 +11,8 @@ import (
 type Generation struct {
 	Format int `json:"format"`
 	Root
-	// EscrowRecipient is the public key to which the agents encrypt every object, besides their own.
+	// Every object is encrypted to these two public keys, whichever private key its writer has.
+	AgentRecipient  string `json:"agent_recipient"`
 	EscrowRecipient string `json:"escrow_recipient"`
 }
 
@@ -22,6 +23,8 @@ type PackRecord struct {
 	// SizeBytes and SHA256 are those of the decrypted file.
 	SizeBytes uint64 `json:"size_bytes"`
 	SHA256    string `json:"sha256"`
+	// EncryptedBytes is the size of the object. The key of the record repeats it, so that a listing shows a truncation.
+	EncryptedBytes int64 `json:"encrypted_bytes"`
 	// InvalidBlocks are the ranges of the file that no server supplied, and AffectedBatches the log ranges that depend on them.
 	InvalidBlocks   rangeset.Set `json:"invalid_blocks,omitempty"`
 	AffectedBatches rangeset.Set `json:"affected_batches,omitempty"`

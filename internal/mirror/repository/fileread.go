@@ -8,14 +8,11 @@ import (
 	"io"
 	"slices"
 
-	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
-	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -24,6 +21,10 @@ import (
 type FileRange struct {
 	File           string
 	Offset, Length uint64
+	// Generation, unless zero, excludes the other generations.
+	Generation uint32
+	// ReadsBeyondSeal includes the bytes beyond a final seal. They were committed, but the cluster has given them up.
+	ReadsBeyondSeal bool
 }
 
 // ReadFile writes target to output, using only store. It calls warn for each damaged object that it meets,
@@ -38,25 +39,76 @@ func ReadFile(ctx context.Context, store objectstore.Store, keys Keys, target Fi
 	if err != nil {
 		return err
 	}
+	roots = slices.DeleteFunc(roots, func(root layout.Root) bool { return target.Generation != 0 && root.Generation != target.Generation })
 	if len(roots) == 0 {
-		return protocol.Errorf(protocol.InvalidArgument, "store %s holds no mirror", store)
+		return protocol.Errorf(protocol.InvalidArgument, "store %s holds no mirror, or not that generation", store)
 	}
-	reader := &fileReader{ctx: ctx, name: name, unread: rangeset.Range{Start: target.Offset, End: target.Offset + target.Length}, output: output, warn: warn}
-	var failure error
 	// An older generation may hold what a rolled-back cluster has lost.
+	var readers []*fileReader
+	var failure error
+	unread := rangeset.Range{Start: target.Offset, End: target.Offset + target.Length}
 	for _, root := range roots {
+		reader := &fileReader{FileRange: target, ctx: ctx, name: name, unread: unread, output: output, warn: warn}
 		if reader.repository, err = Open(ctx, store, keys, root); err == nil {
-			if err = reader.readGeneration(); err == nil || reader.hasOutputFailed {
-				return err
-			}
+			err = reader.loadMetadata()
 		}
-		failure = cmp.Or(failure, err)
+		if err == nil {
+			readers = append(readers, reader)
+		} else if failure = cmp.Or(failure, err); len(roots) > 1 {
+			warn(err)
+		}
+	}
+	if err := checkAgreement(readers); err != nil {
+		return err
+	}
+	for _, reader := range readers {
+		reader.unread = unread
+		if err = reader.readGeneration(); err == nil || reader.hasOutputFailed {
+			return err
+		}
+		unread, failure = reader.unread, cmp.Or(failure, err)
 	}
 	return failure
 }
 
+// checkAgreement fails if two generations have different records for one offset, as when a reservation was written again after a rollback.
+func checkAgreement(readers []*fileReader) error {
+	if len(readers) < 2 {
+		return nil
+	}
+	type origin struct {
+		piece
+		generation uint32
+	}
+	var all []origin
+	for _, reader := range readers {
+		pieces, err := reader.findPieces()
+		if err != nil {
+			return err
+		}
+		for _, p := range pieces {
+			all = append(all, origin{p, reader.repository.Root.Generation})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b origin) int { return cmp.Compare(a.Offset, b.Offset) })
+	for index, first := range all {
+		for _, second := range all[index+1:] {
+			if !second.Range().Overlaps(first.Range()) {
+				break
+			}
+			isSameRecord := first.Location.Log == second.Location.Log && (first.isUnindexed || second.isUnindexed || first.Location.Position == second.Location.Position)
+			if first.generation != second.generation && !isSameRecord {
+				return protocol.Errorf(protocol.InvalidArgument, "generations %d and %d of the mirror have different writes at offset %d of file %s: select one with --generation",
+					min(first.generation, second.generation), max(first.generation, second.generation), second.Offset, first.Name)
+			}
+		}
+	}
+	return nil
+}
+
 // fileReader reads one range of one file.
 type fileReader struct {
+	FileRange
 	ctx        context.Context
 	repository *Repository
 	name       record.FileName
@@ -65,6 +117,8 @@ type fileReader struct {
 	warn       func(error)
 
 	hasOutputFailed bool
+	// hasBytesBeyondSeal is true once a record of the range has been ignored for that reason.
+	hasBytesBeyondSeal bool
 	// projections has the keys of the chain's projections by epoch number, and clusterMap may be nil.
 	projections map[uint64][]layout.Key
 	clusterMap  *cluster.Map
@@ -79,21 +133,25 @@ type piece struct {
 	object Entry
 	// packPosition is that of the payload, if object is a pack.
 	packPosition uint64
+	// isUnindexed marks a part of a run whose index is lost. It has no checksum, so its blocks must be valid.
+	isUnindexed bool
 	// isLost is true if the cluster has declared the record lost, and may have written its range again.
 	isLost bool
 }
 
-// readGeneration lists the store again after each object that fails, since the agent may have replaced that by a pack.
-func (f *fileReader) readGeneration() (err error) {
-	f.projections, f.failures, f.damage = map[uint64][]layout.Key{}, map[layout.Key]bool{}, nil
+func (f *fileReader) loadMetadata() (err error) {
+	f.projections, f.failures = map[uint64][]layout.Key{}, map[layout.Key]bool{}
 	if err = f.repository.List(f.ctx, layout.KindProjection.ChainPrefix(f.name.Chain), func(entry Entry) {
 		f.projections[entry.Log.Number] = append(f.projections[entry.Log.Number], entry.Key)
 	}); err != nil {
 		return err
 	}
-	if f.clusterMap, err = f.repository.ReadLatestMap(f.ctx); err != nil {
-		return err
-	}
+	f.clusterMap, err = f.repository.ReadLatestMap(f.ctx)
+	return err
+}
+
+// readGeneration lists the store again after each object that fails, since the agent may have replaced that by a pack.
+func (f *fileReader) readGeneration() error {
 	for {
 		start, failureCount := f.unread.Start, len(f.failures)
 		pieces, err := f.findPieces()
@@ -107,6 +165,9 @@ func (f *fileReader) readGeneration() (err error) {
 			// An object that is damaged at one offset may be the only one that is intact at the next.
 			clear(f.failures)
 		case len(f.failures) > failureCount:
+		case f.hasBytesBeyondSeal:
+			return protocol.Errorf(protocol.Unavailable, "the mirror has bytes of file %s from offset %d on beyond the final seal of their log, which the cluster has given up: add --beyond-seal to read them",
+				f.name, f.unread.Start)
 		case f.damage != nil:
 			return fmt.Errorf("no intact object of the mirror has offset %d of file %s: %w", f.unread.Start, f.name, f.damage)
 		default:
@@ -183,7 +244,7 @@ func (f *fileReader) findPieces() (pieces []piece, err error) {
 		}
 		for _, object := range objects {
 			if object.Range.End > finalLength {
-				f.warn(fmt.Errorf("mirror object %s has bytes beyond the final seal at %d, which are ignored", f.repository.locate(object.Key), finalLength))
+				f.warn(fmt.Errorf("the mirror has bytes of the log of epoch %d beyond the final seal at %d", log.Number, finalLength))
 			}
 			added, err := f.searchObject(object)
 			if err != nil {
@@ -193,9 +254,11 @@ func (f *fileReader) findPieces() (pieces []piece, err error) {
 				continue
 			}
 			for _, p := range added {
-				if p.Location.Batch.End > finalLength {
+				if p.Location.Batch.End > finalLength && !f.ReadsBeyondSeal {
+					f.hasBytesBeyondSeal = true
 					continue
 				}
+				p.isLost = p.isLost || p.Location.Batch.End > finalLength
 				pieces = append(pieces, p)
 				if !p.isLost {
 					found = found.Add(p.Range())
@@ -222,92 +285,6 @@ func (f *fileReader) listObjects(log cluster.EpochID) (objects []Entry, err erro
 		objects = append(entries, objects...)
 	}
 	return slices.DeleteFunc(objects, func(object Entry) bool { return f.failures[object.Key] }), nil
-}
-
-func (f *fileReader) searchObject(object Entry) (pieces []piece, err error) {
-	fileName := f.name.String()
-	var lost rangeset.Set
-	if f.clusterMap != nil && int(f.name.Chain) < len(f.clusterMap.Chains) {
-		lost = f.clusterMap.Chains[f.name.Chain].ListLostRanges(object.Log.Number)
-	}
-	addEntry := func(entry record.Entry, packPosition uint64) {
-		if entry.Name == fileName && (entry.Kind == record.KindAppend || entry.Kind == record.KindWrite) && entry.Range().Overlaps(f.unread) {
-			pieces = append(pieces, piece{entry, object, packPosition, slices.ContainsFunc(lost, entry.Location.Batch.Overlaps)})
-		}
-	}
-	if object.Kind == layout.KindChunk {
-		err = f.repository.ReadChunk(f.ctx, object.Key, func(b *batch.Batch) {
-			for _, entry := range b.Entries {
-				addEntry(entry, 0)
-			}
-		})
-	} else {
-		err = f.searchPack(object, addEntry)
-	}
-	return pieces, err
-}
-
-// searchPack visits the records of the runs of the file that overlap the unread range.
-func (f *fileReader) searchPack(object Entry, visit func(entry record.Entry, packPosition uint64)) error {
-	reader, _, err := f.repository.OpenPack(f.ctx, object)
-	if err != nil {
-		return err
-	}
-	header, err := reader.RecoverHeader()
-	if err != nil {
-		return err
-	}
-	summary, err := reader.ReadSummary(header)
-	if errors.Is(err, pack.ErrCorrupt) {
-		summary, err = reader.RecoverSummary(header)
-	}
-	if err != nil {
-		return err
-	}
-	runs, err := summary.ListRuns(object.Range)
-	if err != nil {
-		return f.repository.NewDamageError(object.Key, err)
-	}
-	fileName, hasRun := f.name.String(), false
-	slices.SortStableFunc(runs, func(a, b index.NamedRun) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
-	for _, run := range runs {
-		if run.Name != fileName || run.IsObject || !run.Range.Overlaps(f.unread) {
-			continue
-		}
-		entries, err := f.readRun(reader, object, run.Run)
-		if err != nil && hasRun {
-			// The next search starts after the earlier runs, and then reports this one.
-			return nil
-		} else if err != nil {
-			return err
-		}
-		hasRun = true
-		for _, entry := range entries {
-			visit(entry, run.LocatePayload(entry.Offset))
-		}
-	}
-	return nil
-}
-
-// readChecked returns the content at position of a pack. Its own checksum decides, since an invalid block may be damaged elsewhere.
-func (f *fileReader) readChecked(reader pack.Reader, object Entry, position, length uint64, expected checksum.Sum) ([]byte, error) {
-	data := make([]byte, length)
-	if err := reader.ReadContent(data, position); err != nil && !errors.Is(err, pack.ErrCorrupt) {
-		return nil, err
-	}
-	if checksum.Compute(data) != expected {
-		return nil, f.repository.NewDamageError(object.Key, fmt.Errorf("checksum mismatch in %d bytes at position %d", length, position))
-	}
-	return data, nil
-}
-
-func (f *fileReader) readRun(reader pack.Reader, object Entry, run index.Run) ([]record.Entry, error) {
-	encoded, err := f.readChecked(reader, object, run.Offset, run.Length, run.Checksum)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := run.DecodeEntries(encoded)
-	return entries, f.repository.classifyReadError(object.Key, nil, err)
 }
 
 // writePieces writes the prefix of the unread range that pieces have, up to an object that fails.
@@ -350,17 +327,4 @@ func (f *fileReader) writePieces(pieces []piece) error {
 		f.unread.Start = part.End
 	}
 	return nil
-}
-
-// openObject returns a function that reads the verified payload of a piece of object.
-func (f *fileReader) openObject(object Entry) (func(piece) ([]byte, error), error) {
-	if object.Kind == layout.KindPack {
-		reader, _, err := f.repository.OpenPack(f.ctx, object)
-		return func(p piece) ([]byte, error) {
-			return f.readChecked(reader, object, p.packPosition, p.Length, p.Checksum)
-		}, err
-	}
-	batches := make([]byte, 0, object.Range.Length())
-	err := f.repository.ReadChunk(f.ctx, object.Key, func(b *batch.Batch) { batches = append(batches, b.Bytes...) })
-	return func(p piece) ([]byte, error) { return batches[p.Location.Position-object.Range.Start:][:p.Length], nil }, err
 }

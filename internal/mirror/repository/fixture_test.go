@@ -38,6 +38,8 @@ type fixture struct {
 	keys       repository.Keys
 	repository *repository.Repository
 	blobs      []fixtureBlob
+	// options holds the flags of readBlob.
+	options repository.FileRange
 }
 
 func loadFixture(t *testing.T, name string) *fixture {
@@ -73,7 +75,8 @@ func (f *fixture) locate(key layout.Key) string {
 // readBlob returns the output, and the warnings on one line each.
 func (f *fixture) readBlob(t *testing.T, store objectstore.Store, blob fixtureBlob) (content, warnings string, err error) {
 	var output strings.Builder
-	target := repository.FileRange{File: blob.File, Offset: blob.Offset, Length: uint64(len(blob.Content))}
+	target := f.options
+	target.File, target.Offset, target.Length = blob.File, blob.Offset, uint64(len(blob.Content))
 	err = repository.ReadFile(t.Context(), store, f.keys, target, &output, func(warning error) { warnings += warning.Error() + "\n" })
 	return output.String(), warnings, err
 }
@@ -133,6 +136,8 @@ func TestWriteFixture(t *testing.T) {
 	addBlob("first", appendBlob)
 	// The copy keeps the chunks that a pack is about to replace.
 	testutil.RequireNoError(t, os.CopyFS(copied, os.DirFS(store)))
+	// The next blob starts in the second block of the pack.
+	addBlob(strings.Repeat("padding ", 520), appendBlob)
 	addBlob("second", appendBlob)
 	cluster.KillTails(t)
 	// Its receipt follows the epoch change.

@@ -43,35 +43,60 @@ func FindLatestGeneration(ctx context.Context, store objectstore.Store, clusterI
 		store, roots[0].ClusterID, clusterID)
 }
 
-// Open returns the repository of an existing generation. It fails with InvalidArgument if store lacks that,
-// and with PermissionDenied if none of keys decrypts it.
+// Open returns the repository of an existing generation, for reading. It fails with InvalidArgument if store
+// lacks that, and with PermissionDenied if none of keys decrypts any of its records.
 func Open(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root) (*Repository, error) {
 	r := &Repository{Root: root, store: store, identities: keys.listIdentities()}
-	entries, err := r.ListAll(ctx, layout.KindGeneration.Prefix())
+	entries, err := r.listGenerationRecords(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(entries) == 0 {
-		_, err := FindLatestGeneration(ctx, store, root.ClusterID)
-		return nil, cmp.Or[error](err, protocol.Errorf(protocol.InvalidArgument,
-			"store %s has no mirror of %v: check --store and its mount, or run 'chainstore mirror enable' to start one there", store, root))
+	return r, r.loadFirstRecord(ctx, entries)
+}
+
+// OpenForUpload is Open that needs a key of the latest record, so that nothing is encrypted to retired keys.
+// It also needs the record that Initialize wrote for enableID, which no other store has.
+func OpenForUpload(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root, enableID uint64) (*Repository, error) {
+	r := &Repository{Root: root, store: store, identities: keys.listIdentities()}
+	entries, err := r.listGenerationRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Attempt-enableID < generationCopyCount }) {
+		return nil, protocol.Errorf(protocol.InvalidArgument,
+			"store %s has a copy of %v, but is not the one that 'chainstore mirror enable' last named: check --store, or run that command with this one", store, root)
+	}
+	latest := entries[0].Number
+	return r, r.loadFirstRecord(ctx, slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Number < latest }))
+}
+
+// listGenerationRecords returns at least one record, the latest first.
+func (r *Repository) listGenerationRecords(ctx context.Context) ([]Entry, error) {
+	entries, err := r.ListAll(ctx, layout.KindGeneration.Prefix())
+	if err == nil && len(entries) == 0 {
+		_, err = FindLatestGeneration(ctx, r.store, r.Root.ClusterID)
+		err = cmp.Or[error](err, protocol.Errorf(protocol.InvalidArgument,
+			"store %s has no mirror of %v: check --store and its mount, or run 'chainstore mirror enable' to start one there", r.store, r.Root))
 	}
 	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Number, a.Number) })
-	var failure error
+	return entries, err
+}
+
+func (r *Repository) loadFirstRecord(ctx context.Context, entries []Entry) (failure error) {
 	for _, entry := range entries {
-		err := r.loadGeneration(ctx, entry.Key, keys)
+		err := r.loadGeneration(ctx, entry.Key)
 		if !IsObjectFailure(err) {
-			return r, err
+			return err
 		}
 		if isKeyMismatch(err) {
-			err = protocol.Errorf(protocol.PermissionDenied, "wrong key: no key in the key file decrypts %v in store %s", root, store)
+			err = protocol.Errorf(protocol.PermissionDenied, "wrong key: no key in the key file decrypts %v in store %s", r.Root, r.store)
 		}
 		failure = cmp.Or(failure, err)
 	}
-	return nil, failure
+	return failure
 }
 
-func (r *Repository) loadGeneration(ctx context.Context, key layout.Key, keys Keys) error {
+func (r *Repository) loadGeneration(ctx context.Context, key layout.Key) error {
 	var generation layout.Generation
 	if err := r.ReadJSON(ctx, key, &generation); err != nil {
 		return err
@@ -79,11 +104,12 @@ func (r *Repository) loadGeneration(ctx context.Context, key layout.Key, keys Ke
 	if generation.Format != layout.FormatVersion {
 		return protocol.Errorf(protocol.InvalidArgument, "%v has format version %d, expected %d: use a newer release", r.Root, generation.Format, layout.FormatVersion)
 	}
-	escrow, err := age.ParseHybridRecipient(generation.EscrowRecipient)
-	if err != nil || generation.Root != r.Root {
-		return r.NewDamageError(key, errors.New("it describes another generation, or has no escrow key"))
+	agent, agentErr := age.ParseHybridRecipient(generation.AgentRecipient)
+	escrow, escrowErr := age.ParseHybridRecipient(generation.EscrowRecipient)
+	if agentErr != nil || escrowErr != nil || generation.Root != r.Root {
+		return r.NewDamageError(key, errors.New("it describes another generation, or lacks a public key"))
 	}
-	r.generationKey, r.recipients = key, []age.Recipient{keys[0].Recipient(), escrow}
+	r.generationKey, r.recipients = key, []age.Recipient{agent, escrow}
 	return nil
 }
 
@@ -105,8 +131,9 @@ func (r *Repository) CheckCurrent(ctx context.Context) error {
 const generationCopyCount = 2
 
 // Initialize starts the generation root, or changes the keys of its future objects. It shows that the store
-// takes writes, and that keys and escrow each decrypt them alone. drawAttempt returns random bits.
-func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys, root layout.Root, drawAttempt func() uint64) error {
+// takes writes, and that keys and escrow each decrypt them alone. enableID is random, and the first of
+// the consecutive attempts of the records.
+func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys, root layout.Root, enableID uint64) error {
 	if keys[0].String() == escrow[0].String() {
 		return protocol.Errorf(protocol.InvalidArgument, "the escrow key equals the agent's key, expected a second key")
 	}
@@ -125,9 +152,11 @@ func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys,
 			return err
 		}
 	}
-	content, _ := json.Marshal(layout.Generation{Format: layout.FormatVersion, Root: root, EscrowRecipient: escrow[0].Recipient().String()}) // It has only plain fields.
-	for range generationCopyCount {
-		key.Attempt = drawAttempt()
+	content, _ := json.Marshal(layout.Generation{
+		Format: layout.FormatVersion, Root: root, AgentRecipient: keys[0].Recipient().String(), EscrowRecipient: escrow[0].Recipient().String(),
+	}) // It has only plain fields.
+	for index := range uint64(generationCopyCount) {
+		key.Attempt = enableID + index
 		if err := r.Write(ctx, key, content); err != nil {
 			return err
 		}

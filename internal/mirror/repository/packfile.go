@@ -18,17 +18,21 @@ type packFile struct {
 	repository *Repository
 	source     *bufferedObject
 	content    io.ReaderAt
+	sizeBytes  int64
 }
 
 // OpenPack returns a reader of a stored pack. It is not safe for concurrent use.
 func (r *Repository) OpenPack(ctx context.Context, entry Entry) (reader pack.Reader, sizeBytes int64, err error) {
 	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, requestBytes: readAheadBytes}
 	content, sizeBytes, err := age.DecryptReaderAt(source, entry.SizeBytes, r.identities...)
-	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content}}
+	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content, sizeBytes}}
 	return reader, sizeBytes, r.classifyReadError(entry.Key, source.err, err)
 }
 
 func (f *packFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if offset >= f.sizeBytes {
+		return 0, io.EOF
+	}
 	// age reads 64 KiB at a time, each of which would be a request to the store.
 	f.source.requestBytes, f.source.err = len(destination)+len(destination)/4096+readAheadBytes, nil
 	count, err := f.content.ReadAt(destination, offset)

@@ -4,6 +4,7 @@ package repository
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -33,7 +34,7 @@ type Repository struct {
 	store      objectstore.Store
 	identities []age.Identity
 	recipients []age.Recipient
-	// generationKey is the record from which recipients has the escrow key.
+	// generationKey is the record from which recipients is taken.
 	generationKey layout.Key
 }
 
@@ -109,28 +110,26 @@ func (r *Repository) Delete(ctx context.Context, key layout.Key) error {
 // failureRecorder remembers the error of a reader, which the layers above it may rewrite.
 type failureRecorder struct {
 	io.Reader
-	err error
+	err       error
+	readBytes int64
 }
 
 func (r *failureRecorder) Read(destination []byte) (int, error) {
 	count, err := r.Reader.Read(destination)
+	r.readBytes += int64(count)
 	if err != nil && err != io.EOF { // A wrapped EOF is a failure.
 		r.err = err
 	}
 	return count, err
 }
 
-// put returns the error of content unchanged.
-func (r *Repository) put(ctx context.Context, key layout.Key, content io.Reader) error {
-	source := &failureRecorder{Reader: content}
-	encrypted, err := age.EncryptReader(source, r.recipients...)
-	if err == nil {
+// put returns the size of the object, or the error of content unchanged.
+func (r *Repository) put(ctx context.Context, key layout.Key, content io.Reader) (encryptedBytes int64, err error) {
+	source, encrypted := &failureRecorder{Reader: content}, &failureRecorder{}
+	if encrypted.Reader, err = age.EncryptReader(source, r.recipients...); err == nil {
 		err = r.store.Put(ctx, r.locate(key), encrypted)
 	}
-	if source.err != nil {
-		return source.err
-	}
-	return err
+	return encrypted.readBytes, cmp.Or(source.err, err)
 }
 
 // copyContent writes the decrypted object to destination, whose error counts as damage.
@@ -181,7 +180,7 @@ func (w *comparingWriter) Write(data []byte) (int, error) {
 
 // Write stores content under key. It succeeds only once a separate request has returned exactly that.
 func (r *Repository) Write(ctx context.Context, key layout.Key, content []byte) error {
-	if err := r.put(ctx, key, bytes.NewReader(content)); err != nil {
+	if _, err := r.put(ctx, key, bytes.NewReader(content)); err != nil {
 		return err
 	}
 	return r.compareContent(ctx, key, content)
@@ -236,10 +235,11 @@ func (r *Repository) ReadJSON(ctx context.Context, key layout.Key, record any) e
 // WritePack stores the file of a pack, and returns its size and digest once a separate request has returned the same.
 func (r *Repository) WritePack(ctx context.Context, key layout.Key, file io.Reader, sizeBytes uint64) (layout.PackRecord, error) {
 	digest := sha256.New()
-	if err := r.put(ctx, key, io.TeeReader(file, digest)); err != nil {
+	encryptedBytes, err := r.put(ctx, key, io.TeeReader(file, digest))
+	if err != nil {
 		return layout.PackRecord{}, err
 	}
-	record := layout.PackRecord{Key: key.String(), SizeBytes: sizeBytes, SHA256: hex.EncodeToString(digest.Sum(nil))}
+	record := layout.PackRecord{Key: key.String(), SizeBytes: sizeBytes, SHA256: hex.EncodeToString(digest.Sum(nil)), EncryptedBytes: encryptedBytes}
 	return record, r.VerifyPack(ctx, key, record)
 }
 

@@ -10,10 +10,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -82,8 +85,12 @@ func TestReadFileIgnoresBytesBeyondAFinalSeal(t *testing.T) {
 		if isFinal && (actual != "" || !errors.Is(err, protocol.Unavailable) || !strings.Contains(warnings, "beyond the final seal")) {
 			t.Errorf("final seal: read = %q, %v, with the warnings %q; expected %v and a warning", actual, err, warnings, protocol.Unavailable)
 		}
-		if !isFinal && (err != nil || actual != f.blobs[0].Content) {
-			t.Errorf("provisional seal: read = %q, %v; expected %q", actual, err, f.blobs[0].Content)
+		if isFinal {
+			f.options.ReadsBeyondSeal = true
+			actual, _, err = f.readBlob(t, f.store, f.blobs[0])
+		}
+		if err != nil || actual != f.blobs[0].Content {
+			t.Errorf("is_final=%t: read beyond the seal = %q, %v; expected %q", isFinal, actual, err, f.blobs[0].Content)
 		}
 	}
 }
@@ -107,6 +114,55 @@ func TestReadFileNeverReturnsDamagedBytes(t *testing.T) {
 			if actual, _, err := f.readBlob(t, f.store, blob); actual != "" || !errors.Is(err, protocol.ChecksumMismatch) {
 				t.Errorf("seed=%d: read of %+v = %q, %v; expected %v", seed, blob, actual, err, protocol.ChecksumMismatch)
 			}
+		}
+	}
+}
+
+// The first block has the header and the indexes of the first runs. Every block verifies itself, so only its own payloads are lost.
+func TestReadFileUsesAPackWithAnInvalidFirstBlock(t *testing.T) {
+	f, ctx := loadFixture(t, latestFixture), t.Context()
+	for _, key := range f.listKeys(t, layout.KindChunk) {
+		testutil.RequireNoError(t, f.repository.Delete(ctx, key))
+	}
+	key := f.listKeys(t, layout.KindPack)[0]
+	var file []byte
+	testutil.RequireNoError(t, f.repository.Read(ctx, key, func(content []byte) error {
+		file = content
+		return nil
+	}))
+	clear(file[:pack.BlockBytes])
+	testutil.RequireNoError(t, os.Remove(f.locate(key)))
+	testutil.RequireNoError(t, f.repository.Write(ctx, key, file))
+	if actual, _, err := f.readBlob(t, f.store, f.blobs[0]); actual != "" || !errors.Is(err, protocol.ChecksumMismatch) {
+		t.Errorf("read from the invalid block = %q, %v; expected %v", actual, err, protocol.ChecksumMismatch)
+	}
+	if actual, _, err := f.readBlob(t, f.store, f.blobs[2]); err != nil || actual != f.blobs[2].Content {
+		t.Errorf("read from a valid block = %q, %v; expected %q", actual, err, f.blobs[2].Content)
+	}
+}
+
+func TestReadFileRefusesGenerationsThatDisagree(t *testing.T) {
+	f, ctx := loadFixture(t, latestFixture), t.Context()
+	root := layout.Root{ClusterID: f.repository.Root.ClusterID, Generation: 2}
+	escrow, _ := generateKeys(t)
+	testutil.RequireNoError(t, repository.Initialize(ctx, f.store, f.keys, escrow, root, 0))
+	second, err := repository.Open(ctx, f.store, f.keys, root)
+	testutil.RequireNoError(t, err)
+	// Its history writes the start of the reservation again, in the first log.
+	original := f.blobs[len(f.blobs)-1]
+	rewritten := fixtureBlob{original.File, original.Offset, "new"}
+	sum, _ := record.ComputeChecksums([]byte(rewritten.Content))
+	item := batch.Item{Record: record.Record{Kind: record.KindWrite, Name: original.File, Offset: original.Offset, Length: 3, Checksum: sum}, Payload: []byte(rewritten.Content)}
+	built, _ := batch.Build(batch.Header{Log: f.listKeys(t, layout.KindPack)[0].Log}, []batch.Item{item})
+	testutil.RequireNoError(t, second.Write(ctx, layout.Key{Kind: layout.KindChunk, Log: built.Log, Range: built.Range()}, repository.CompressChunk(built.Bytes).Bytes))
+
+	if actual, _, err := f.readBlob(t, f.store, original); actual != "" || !errors.Is(err, protocol.InvalidArgument) {
+		t.Errorf("read = %q, %v; expected a refusal", actual, err)
+	}
+	for generation, blob := range []fixtureBlob{f.blobs[0], original, rewritten} {
+		f.options.Generation = uint32(generation)
+		if actual, _, err := f.readBlob(t, f.store, blob); err != nil || actual != blob.Content {
+			t.Errorf("read from generation %d = %q, %v; expected %q", generation, actual, err, blob.Content)
 		}
 	}
 }
@@ -135,7 +191,7 @@ func TestWriteComparesWhatItReadsBack(t *testing.T) {
 			t.Errorf("Write of %q = %v, expected %v", content, err, protocol.ChecksumMismatch)
 		}
 	}
-	if _, err := r.WritePack(ctx, f.listKeys(t, layout.KindChunk)[0].WithKind(layout.KindPack), strings.NewReader("other"), 5); !errors.Is(err, protocol.ChecksumMismatch) {
+	if _, err := r.WritePack(ctx, f.listKeys(t, layout.KindChunk)[0].LocatePack(), strings.NewReader("other"), 5); !errors.Is(err, protocol.ChecksumMismatch) {
 		t.Errorf("WritePack = %v, expected %v", err, protocol.ChecksumMismatch)
 	}
 }
@@ -144,18 +200,25 @@ func TestRotationKeepsEarlierObjectsReadable(t *testing.T) {
 	f, ctx := loadFixture(t, latestFixture), t.Context()
 	next, _ := generateKeys(t)
 	escrow, _ := generateKeys(t)
-	if err := repository.Initialize(ctx, f.store, next, escrow, f.repository.Root, rand.Uint64); !errors.Is(err, protocol.PermissionDenied) {
+	if err := repository.Initialize(ctx, f.store, next, escrow, f.repository.Root, 7); !errors.Is(err, protocol.PermissionDenied) {
 		t.Errorf("Initialize without the earlier key = %v, expected %v", err, protocol.PermissionDenied)
 	}
 	f.keys = append(next, f.keys...)
-	testutil.RequireNoError(t, repository.Initialize(ctx, f.store, f.keys, escrow, f.repository.Root, rand.Uint64))
+	testutil.RequireNoError(t, repository.Initialize(ctx, f.store, f.keys, escrow, f.repository.Root, 7))
 	f.checkBlobs(t)
 
 	key := layout.Key{Kind: layout.KindCheckpoint}
-	writer, err := repository.Open(ctx, f.store, f.keys, f.repository.Root)
+	if _, err := repository.OpenForUpload(ctx, f.store, f.keys[1:], f.repository.Root, 7); !errors.Is(err, protocol.PermissionDenied) {
+		t.Errorf("OpenForUpload with the retired key = %v, expected %v", err, protocol.PermissionDenied)
+	}
+	if _, err := repository.OpenForUpload(ctx, f.store, f.keys, f.repository.Root, 100); !errors.Is(err, protocol.InvalidArgument) {
+		t.Errorf("OpenForUpload for another store = %v, expected %v", err, protocol.InvalidArgument)
+	}
+	// What a process with the escrow key writes is for the agent's key too.
+	writer, err := repository.OpenForUpload(ctx, f.store, escrow, f.repository.Root, 7)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, writer.WriteJSON(ctx, key, 1))
-	reader, err := repository.Open(ctx, f.store, escrow, f.repository.Root)
+	reader, err := repository.Open(ctx, f.store, next, f.repository.Root)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, reader.ReadJSON(ctx, key, new(int)))
 	if err := f.repository.ReadJSON(ctx, key, new(int)); err == nil {

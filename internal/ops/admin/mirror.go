@@ -31,17 +31,17 @@ func (s *Session) PrepareMirror(ctx context.Context, request MirrorRequest, isDr
 	if err != nil {
 		return Change{}, err
 	}
-	mirror := cluster.Mirror{Generation: selectGeneration(m.Mirror, stored, request.StartsGeneration), Agents: request.Agents}
+	mirror := cluster.Mirror{Generation: selectGeneration(m.Mirror, stored, request.StartsGeneration), EnableID: platform.System{}.Uint64(), Agents: request.Agents}
 	change := Change{Plan: func(snapshot Snapshot) (*Plan, error) { return PlanEnableMirror(snapshot, mirror) }}
 	if _, err := s.Apply(ctx, Change{Plan: change.Plan, IsDryRun: true}); err != nil || isDryRun {
 		return change, err
 	}
 	root := layout.Root{ClusterID: m.ClusterID, Generation: mirror.Generation}
-	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, platform.System{}.Uint64)
+	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, mirror.EnableID)
 }
 
 // selectGeneration continues the store's latest generation, which is 0 if it has none. A store that lacks the
-// map's gets a new one, so that the servers no longer count what an agent has reported about another store.
+// map's gets a new one, which keeps the numbers of different copies apart.
 func selectGeneration(current *cluster.Mirror, stored uint32, startsGeneration bool) uint32 {
 	switch {
 	case current != nil && current.Generation > stored:

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestSelectGeneration(t *testing.T) {
@@ -24,6 +25,18 @@ func TestSelectGeneration(t *testing.T) {
 	} {
 		if actual := selectGeneration(testCase.current, testCase.stored, testCase.startsGeneration); actual != testCase.expected {
 			t.Errorf("%s: generation = %d, expected %d", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestMirrorNeedsEveryServerToReadItsFormat(t *testing.T) {
+	m := cluster.NewMap("lab", [][]cluster.Server{{{Name: "a", Address: "a:1"}}})
+	next := m.Next()
+	next.Mirror = &cluster.Mirror{Generation: 1}
+	for format, expectsRefusal := range map[int]bool{cluster.HandoverFormat: true, cluster.MirrorFormat: false} {
+		snapshot := Snapshot{Map: m, Statuses: map[string]*protocol.ServerStatus{"a": {MapFormat: format}}}
+		if err := snapshot.checkReaderFormats(next); (err != nil) != expectsRefusal {
+			t.Errorf("format %d: error = %v, expected is_refused=%t", format, err, expectsRefusal)
 		}
 	}
 }

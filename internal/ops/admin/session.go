@@ -207,6 +207,9 @@ func (s *Session) Apply(ctx context.Context, change Change) (*Plan, error) {
 			return nil, err
 		}
 		plan, err := change.Plan(snapshot)
+		if err == nil && plan.Next != nil {
+			err = snapshot.checkReaderFormats(plan.Next)
+		}
 		if err != nil || plan.Next == nil || change.IsDryRun {
 			return plan, err
 		}

@@ -62,6 +62,19 @@ func (p *Plan) finish(current *cluster.Map) (*Plan, error) {
 	return p, nil
 }
 
+// checkReaderFormats refuses a map of a later format that a server cannot read. The servers check that
+// too, but one of an earlier release that gets the change would commit it without the fields that it does not know.
+func (s Snapshot) checkReaderFormats(next *cluster.Map) error {
+	for _, server := range listUsableServers(next) {
+		if status := s.Statuses[server.Name]; status != nil && next.SelectFormat() > s.Map.SelectFormat() {
+			if err := next.CheckReaderFormat(server.Name, status.MapFormat); err != nil {
+				return invalidf("%v", err)
+			}
+		}
+	}
+	return nil
+}
+
 func invalidf(format string, arguments ...any) error {
 	return protocol.Errorf(protocol.InvalidArgument, format, arguments...)
 }

@@ -43,19 +43,19 @@ type sample struct {
 // Tracker holds an agent's last report. The zero value is ready, and it is safe for concurrent use.
 type Tracker struct {
 	mutex sync.Mutex
-	// report is zero, except for its Generation, until one has arrived.
+	// report is zero, except for its Generation and EnableID, until one has arrived.
 	report     protocol.MirrorReport
 	reportTime time.Time
 	// samples are in the order of time. All unmirrored bytes were committed after the first one, or before it was taken.
 	samples []sample
 }
 
-// Record stores report, unless it is about another generation than that of the server's map.
+// Record stores report, unless it is about another store than that of the server's map.
 func (t *Tracker) Record(now Observation, report protocol.MirrorReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.addSample(now)
-	if now.Mirror == nil || now.Mirror.Generation == report.Generation {
+	if now.Mirror == nil || report.IsAbout(now.Mirror) {
 		t.report, t.reportTime = report, now.Time
 	}
 }
@@ -65,8 +65,8 @@ func (t *Tracker) addSample(now Observation) {
 		t.samples = nil
 		return
 	}
-	if t.report.Generation != now.Mirror.Generation {
-		t.report, t.reportTime, t.samples = protocol.MirrorReport{Generation: now.Mirror.Generation}, now.Time, nil
+	if !t.report.IsAbout(now.Mirror) {
+		t.report, t.reportTime, t.samples = protocol.MirrorReport{Generation: now.Mirror.Generation, EnableID: now.Mirror.EnableID}, now.Time, nil
 	}
 	if coverage := t.findCoverage(now); coverage != nil {
 		coveredCount := 0
@@ -87,7 +87,7 @@ func (t *Tracker) addSample(now Observation) {
 // findCoverage returns the reported coverage if it applies to the server's map and history, or nil.
 func (t *Tracker) findCoverage(now Observation) *protocol.MirrorCoverage {
 	coverage := t.report.Coverage
-	if now.Mirror == nil || t.report.Generation != now.Mirror.Generation || coverage == nil || now.History.Contradicts(coverage.Epoch) {
+	if !t.report.IsAbout(now.Mirror) || coverage == nil || now.History.Contradicts(coverage.Epoch) {
 		return nil
 	}
 	return coverage

@@ -62,7 +62,8 @@ func TestIsMirrored(t *testing.T) {
 	provisional := buildHistory(t, cluster.Seal{Epoch: 1, Length: 300, PendingMembers: []string{"a"}})
 	first, second := protocol.MirroredLog{Epoch: 1, PrefixBytes: 300}, protocol.MirroredLog{Epoch: 2, PrefixBytes: 50}
 	otherGeneration := newReport(final.FindID(2), second)
-	otherGeneration.Generation = 2
+	otherStore := otherGeneration
+	otherGeneration.Generation, otherStore.EnableID = 2, 2
 	for _, testCase := range []struct {
 		name     string
 		history  *cluster.History
@@ -77,6 +78,7 @@ func TestIsMirrored(t *testing.T) {
 		{"provisional seal", provisional, newReport(provisional.FindID(2), first, second), false},
 		{"other history", final, newReport(provisional.FindID(2), second), false},
 		{"other generation", final, otherGeneration, false},
+		{"other store", final, otherStore, false},
 		{"no coverage", final, protocol.MirrorReport{Generation: 1}, false},
 	} {
 		var tracker Tracker

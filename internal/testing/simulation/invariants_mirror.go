@@ -82,7 +82,7 @@ func (s *simulation) checkContent(key layout.Key, content []byte) (rangeset.Set,
 			}
 		}
 	case layout.KindVerified:
-		stored := s.mirror.store.objects[mirrorRoot.Prefix()+key.WithKind(layout.KindPack).String()]
+		stored := s.mirror.store.objects[mirrorRoot.Prefix()+key.LocatePack().String()]
 		if !stored.isIntact || !stored.batches.Contains(key.Range) {
 			return nil, errors.New("R22: its pack is not intact")
 		}

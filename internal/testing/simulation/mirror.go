@@ -105,7 +105,7 @@ func (s *simulation) startMirror(clusterMap *cluster.Map) error {
 		writes: frameDecoder{}, auditInterval: pick(s.Scheduler, 0, 4*time.Second, 10*time.Second), maxBytesPerSecond: pick[uint64](s.Scheduler, 0, 0, 4<<20),
 	}
 	keys := loadMirrorKeys()
-	if err := repository.Initialize(context.Background(), s.mirror.store, keys.agent, keys.escrow, mirrorRoot, s.control.Uint64); err != nil {
+	if err := repository.Initialize(context.Background(), s.mirror.store, keys.agent, keys.escrow, mirrorRoot, 0); err != nil {
 		return err
 	}
 	s.mirror.store.maxLatency = pick(s.Scheduler, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond)
@@ -230,7 +230,7 @@ func (s *simulation) observeUpload(object mirrorObject) {
 		return
 	}
 	s.After(0, func() {
-		key := mirrorRoot.Prefix() + object.key.WithKind(layout.KindPack).String()
+		key := mirrorRoot.Prefix() + object.key.LocatePack().String()
 		intact := s.mirror.store.objects[key]
 		s.damageObject(key)
 		// Another pack may be damaged later, so only chunks count.

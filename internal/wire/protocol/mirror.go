@@ -76,12 +76,19 @@ func (c *MirrorCoverage) FindLog(epoch uint64) MirroredLog {
 
 // MirrorReport is the state of one chain's mirror, which its agent sends to every server of the chain.
 type MirrorReport struct {
-	ClusterID  string `json:"cluster_id"`
-	Chain      uint32 `json:"chain"`
+	ClusterID string `json:"cluster_id"`
+	Chain     uint32 `json:"chain"`
+	// Generation and EnableID are those of the map's Mirror.
 	Generation uint32 `json:"generation"`
+	EnableID   uint64 `json:"enable_id"`
 	// Coverage is nil if the agent cannot tell what the store holds.
 	Coverage *MirrorCoverage `json:"coverage,omitempty"`
 	MirrorHealth
+}
+
+// IsAbout reports whether r describes the store that mirror, which may be nil, has enabled.
+func (r *MirrorReport) IsAbout(mirror *cluster.Mirror) bool {
+	return mirror != nil && r.Generation == mirror.Generation && r.EnableID == mirror.EnableID
 }
 
 // MirrorHealth is what an agent knows about the problems of one chain's mirror.
