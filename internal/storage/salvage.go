@@ -112,9 +112,10 @@ func (r *restorer) salvagePrefix() (next uint64, err error) {
 // DiscardUnrestorableIndexes has the catalog rebuilt if the index of an extent of log is lost together with a
 // batch that no repair supplies. Only that index names the extent's rows, and lookups that follow them
 // fail. A rebuild replaces the extent with the batches that any local file has, and leaves gaps for the others.
+// A pack that can get a placeholder keeps its rows instead.
 func (s *Store) DiscardUnrestorableIndexes(log cluster.EpochID, committed CommittedLength) {
 	damaged := s.State(log).Damaged
-	var discarded *extent
+	var candidates []*extent
 	s.withMutex(func() {
 		for _, r := range damaged {
 			for _, e := range s.logs[log].listExtentsIn(r) {
@@ -122,18 +123,18 @@ func (s *Store) DiscardUnrestorableIndexes(log cluster.EpochID, committed Commit
 				if e.hasIncompleteAttempt() {
 					damage = e.latestAttempt.damaged
 				}
-				isIndexLost := e.builder == nil && (e.needsRestoredIndex || e.segment.Disk.IsLost())
-				if isIndexLost && !committed.excludes(e.Start) && len(damage) > 0 && committed.isAbandoned(damage) {
-					discarded = e
+				if e.isIndexLost() && !committed.excludes(e.Start) && len(damage) > 0 && committed.isAbandoned(damage) {
+					candidates = append(candidates, e)
 				}
 			}
 		}
 	})
-	if discarded == nil {
+	position := slices.IndexFunc(candidates, func(e *extent) bool { return s.selectPlaceholderDisk(e) == nil })
+	if position < 0 {
 		return
 	}
 	if handle := s.catalog.AcquireReady(); handle != nil {
-		handle.Fail(fmt.Errorf("the index of range %v of log %v is lost, and so is a batch that is uncommitted or was declared lost", discarded.Range, log))
+		handle.Fail(fmt.Errorf("the index of range %v of log %v is lost, and so is a batch that is uncommitted or was declared lost", candidates[position].Range, log))
 		handle.Release()
 	}
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -96,13 +97,19 @@ func (m *machine) deleteLog(epoch uint64) {
 	}
 }
 
+// writeBackup needs a stopped server.
+func (m *machine) writeBackup(backup logBackup) {
+	for _, path := range slices.Sorted(maps.Keys(backup)) {
+		m.script.requireNoError(m.disks.MakeDirectory(filepath.Dir(path)))
+		m.script.requireNoError(filesystem.WriteFileAtomically(m.disks, path, backup[path]))
+	}
+}
+
 // restoreLog restarts m with backup in place of its files of the log of epoch.
 func (s *script) restoreLog(m *machine, epoch uint64, backup logBackup) {
 	m.kill()
 	m.deleteLog(epoch)
-	for _, path := range slices.Sorted(maps.Keys(backup)) {
-		s.requireNoError(filesystem.WriteFileAtomically(m.disks, path, backup[path]))
-	}
+	m.writeBackup(backup)
 	m.deleteCatalog()
 	m.start()
 	s.waitForMembers(s.machines...)
@@ -332,6 +339,54 @@ func TestR8ServersExchangeTheRowsOfAPartialPack(t *testing.T) {
 		s.sendObjectRead("object-2").expectError(protocol.DataLost)
 		s.sendObjectWrite("object-2", "other bytes").expectError(protocol.DataLost)
 	})
+}
+
+func TestR8NamesOfAPackThatIsGoneEverywhereStayTaken(t *testing.T) {
+	t.Parallel()
+	for _, losesDisk := range []bool{false, true} {
+		t.Run(fmt.Sprint("loses_disk=", losesDisk), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.addArchiveDisks(testPackBytes, s.machines...)
+				s.sendObjectWrite("object", "the manifest").expectReceipt()
+				shared := s.appendSharedBatch()
+				s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+				backup := s.a.backUpLog(shared.epoch)
+				s.killAll()
+				for _, m := range s.machines {
+					if losesDisk {
+						m.unmountDisk("the manifest")
+						m.startWithFormat()
+					} else {
+						m.deleteLog(shared.epoch)
+						m.start()
+					}
+				}
+				s.waitForMembers(s.machines...)
+				s.waitForFinalSeals()
+				s.declareCommonLosses(shared.epoch, true)
+				for _, change := range []func(){func() {}, s.rebuildCatalogs, func() { s.replaceServer(s.c) }} {
+					change()
+					s.verifyAndWaitForSalvage()
+					s.expectObjectIsLost()
+					s.expectAbsence("absent", false)
+					s.sendRead(shared.receipts[0]).expectError(protocol.DataLost)
+					expectEqual(s, "the object is among the lost names", slices.Contains(s.listLostNames(s.a), "object"), true)
+				}
+				s.expectNoFurtherRepair()
+
+				// The restored file lies beside the placeholder.
+				s.a.kill()
+				s.a.writeBackup(backup)
+				s.a.start()
+				s.waitForMembers(s.machines...)
+				s.verifyAndWaitForSalvage()
+				s.a.kill()
+				s.waitForMembers(s.machines[1:]...)
+				s.sendObjectRead("object").expectData("the manifest")
+				s.expectReadableExcept(shared)
+			})
+		})
+	}
 }
 
 func TestR8PinnedRetryFindsItsRowInASubstitute(t *testing.T) {

@@ -49,6 +49,7 @@ type PackStore interface {
 	ListUnrepairedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error
+	CreatePlaceholders(log cluster.EpochID, salvaged rangeset.Set) error
 	RepairPack(id pack.ID, fetch storage.FetchPack) error
 	AddPackRows(id pack.ID, rows []byte, isComplete bool) error
 	ComputeRowDigest(id pack.ID) error

@@ -127,6 +127,9 @@ func (r *Repairer) salvageLogs() {
 			return
 		}
 		r.salvageLog(view, log)
+		if err := r.Store.CreatePlaceholders(log, r.ListSalvaged(log)); err != nil {
+			r.Logger.Warn("creating the placeholder of a lost pack failed", "epoch", log.Number, "error", err)
+		}
 		r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
 	}
 	r.saveSalvageResults()
