@@ -40,10 +40,13 @@ knows when to set `has_unidentified_loss`. The lost end of a log is the same str
 - The lead about request IDs seemed to need new code for readable runs. Those already had their rows; only [lost runs](bugs/pinned-substitute.md) lacked them.
 - A pack with a lost summary and a lost run was always partial after a rebuild, although its substitutes had every row. The old waiver had hidden that. With digests it would have needed
   another waiver for no loss, so complete substitutes now make it complete.
+- The first version still dropped the rows of a pack whose file was gone on every server, so its waiver made names absent that the catalogs had just known. Such a pack now gets an empty
+  *placeholder* file with substitutes, and needs no waiver. That costs a scan of the catalog per pack, and each `verify` reads the placeholder and looks up its names. Neither was timed.
 - `lostBlocks` also told repair which damage was new. A list in memory still does, but no answer depends on it.
 
 ## Limits
 
-- If a file is gone on every server, declaring it lost rebuilds the catalogs, which drops its rows. `declare-lost range` cannot name those records, and they are then unidentified.
+- If a segment is gone with its index on every server, declaring it lost rebuilds the catalogs, which drops its rows. Its records are then unidentified. The same holds for a pack that is
+  gone while it is partial, or while a leftover file has some of its batches. Keeping those rows would need a file format for them, or a later replacement would end in a refusal of all new names.
 - If one server has a lost range in segments and another in a partial pack, their digests never agree. The command says so, and the server without archive disks must be replaced.
 - After any waiver, `cat` of every prefix needs `--allow-incomplete`, because any prefix may have had a file in the loss.

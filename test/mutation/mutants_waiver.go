@@ -25,6 +25,12 @@ var _ = registerMutants([]mutant{
 	{"R8", "A listing takes one server's lost index for everybody's", nameScript("TestServersAgreeOnAnObjectFromTheMomentOfAWaiver"), []edit{
 		{"server/lookup/finder.go", "if !hasUnreadableEntry(result.Entries) {", "if true {"},
 	}},
+	{"R8", "A listing calls an object unreadable while a server is down", testID{"internal/server/lookup", "TestObjectIsListedAsUnreadableOnlyIfNoServerCanHaveItsIndex"}, []edit{
+		{"server/lookup/unreadable.go", "len(responses) <= len(snapshot.Peers)", "len(responses) < 0"},
+	}},
+	{"R8", "The rows of a pack that is gone are discarded", nameScript("TestR8NamesOfAPackThatIsGoneEverywhereStayTaken"), []edit{
+		{"storage/packplaceholder.go", "if e.isPack && !e.isPartial", "if false && !e.isPartial"},
+	}},
 	{"R8", "A waiver applies although rows were lost later", nameScript("TestR8LaterLossCancelsTheWaiverOfAPartialPack"), []edit{
 		{"server/waiver/knowledge.go", "\t\treturn KnowsFewer", "\t\treturn KnowsSame"},
 	}},

@@ -142,9 +142,9 @@ func TestServersAgreeOnAnObjectFromTheMomentOfAWaiver(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.loseBlockOfIntactObject()
-		s.c.destroyObjectIndex()
-		s.restartAll()
 		s.reorderMembers(s.a, s.b, s.c)
+		s.sleep(time.Minute) // No salvage follows, so nothing repairs the index.
+		s.c.destroyObjectIndex()
 		s.waiveAsEarlierRelease()
 		s.waiveLosses()
 		for range 100 {

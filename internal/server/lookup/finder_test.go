@@ -27,7 +27,7 @@ type fakeServer struct {
 	partialPacks                           []storage.PartialPack
 	entryLog                               cluster.EpochID
 	hasEntry, lacksDisk, isDown, isStalled bool
-	hasLostRun                             bool
+	hasLostRun, isEntryUnreadable          bool
 }
 
 func (s *fakeServer) Snapshot() *topology.Snapshot { return s.snapshot }
@@ -49,7 +49,11 @@ func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.Ep
 	if !s.hasEntry {
 		return nil, nil
 	}
-	return []record.Entry{{Record: record.Record{Kind: record.KindObject, Name: "object", Length: 1}, Location: record.Location{Log: s.entryLog, Batch: rangeset.Range{End: 1}}}}, nil
+	entry := record.Entry{Record: record.Record{Kind: record.KindObject, Name: "object", Length: 1}, Location: record.Location{Log: s.entryLog, Batch: rangeset.Range{End: 1}}}
+	if s.isEntryUnreadable {
+		entry.Length = 0
+	}
+	return []record.Entry{entry}, nil
 }
 
 func (s *fakeServer) newFinder(snapshot *topology.Snapshot) *Finder {
@@ -181,6 +185,38 @@ func TestWaiverCoversOnlyTheUnknownNamesOfItsLoss(t *testing.T) {
 			}
 			_, err = finder.Find(view, Search{Query: protocol.Query{Kind: protocol.QueryChunks}, FromEpoch: 1, IsSufficient: HasEntry})
 			servertest.ExpectError(t, err, testCase.expectedByteError)
+		})
+	}
+}
+
+func TestObjectIsListedAsUnreadableOnlyIfNoServerCanHaveItsIndex(t *testing.T) {
+	declared := []cluster.LostRange{{Epoch: 1, Range: rangeset.Range{End: logBytes}}}
+	for _, testCase := range []struct {
+		name             string
+		peer             fakeServer
+		lostRanges       []cluster.LostRange
+		expectedError    error
+		expectedReadable bool
+	}{
+		{name: "index on the peer", peer: fakeServer{hasEntry: true}, expectedReadable: true},
+		{name: "no index on the peer", peer: fakeServer{hasEntry: true, isEntryUnreadable: true}},
+		{name: "peer that skips the run", peer: fakeServer{}},
+		{name: "peer is down", peer: fakeServer{isDown: true}, expectedError: protocol.Unavailable},
+		{name: "peer is down after a declaration", peer: fakeServer{isDown: true}, lostRanges: declared},
+	} {
+		servertest.RunCase(t, testCase.name, func(t *testing.T) {
+			first := servertest.NewProjection(nil, nil, "a", "b")
+			second := servertest.NewProjection(first, []cluster.Seal{{Epoch: 1, Length: logBytes}}, "a", "b")
+			view := &epoch.View{History: servertest.NewHistory(t, first, second), Projection: second, Replica: servertest.StartReplica(t, second, "a")}
+			snapshot := servertest.NewSnapshot(testCase.peer.newPeer(t, view.History))
+			snapshot.Chain.LostRanges = testCase.lostRanges
+			local := fakeServer{hasEntry: true, isEntryUnreadable: true, entryLog: first.ID()}
+
+			entries, err := local.newFinder(snapshot).Find(view, Search{Query: protocol.Query{Kind: protocol.QueryObjects}, FromEpoch: 1})
+			servertest.ExpectError(t, err, testCase.expectedError)
+			if err == nil && (len(entries) != 1 || entries[0].IsUnreadable() == testCase.expectedReadable) {
+				t.Errorf("entries = %+v, expected one with is_readable=%t", entries, testCase.expectedReadable)
+			}
 		})
 	}
 }
