@@ -323,8 +323,10 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 			cursor.entries = cursor.entries[1:]
 		}
 	}
-	slices.SortFunc(ready, func(a, b *record.Entry) int { return cmp.Compare(a.Name, b.Name) })
-	// Several chains report the same directory.
+	slices.SortFunc(ready, func(a, b *record.Entry) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.UnixNanos, a.UnixNanos))
+	})
+	// Several chains report the same directory. They report the same object only if it was written again after a waiver.
 	return slices.CompactFunc(ready, func(a, b *record.Entry) bool { return a.Name == b.Name }), isFinished
 }
 

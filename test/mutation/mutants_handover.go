@@ -87,7 +87,7 @@ var _ = registerMutants([]mutant{
 		{"server/handover/answer.go", "!view.History.Contains(frozen.End)", "false"},
 	}},
 	{"R19", "An earlier owner reports an absence without proof", frozenAnswerTest, []edit{
-		{"server/handover/answer.go", "return search.SelectMatch(result.Entries), err", "_ = err\n\treturn search.SelectMatch(result.Entries), nil"},
+		{"server/handover/answer.go", "return search.SelectMatch(result.Entries), selectPresence(result), err", "_ = err\n\treturn search.SelectMatch(result.Entries), selectPresence(result), nil"},
 		{"server/handover/answer.go", "\tobject := search.SelectMatch(result.Entries)", "\terr = nil\n\tobject := search.SelectMatch(result.Entries)"},
 	}},
 	{"R19", "A record after the freeze counts", testID{"internal/server/lookup", "TestSearchEndsAtTheFreeze"}, []edit{

@@ -41,7 +41,10 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", "err = f.checkWaiversEnded(history, entries)", "_ = f.checkWaiversEnded(history, entries)"},
 	}},
 	{"R8", "A restored record precedes a later write of its name", nameScript("TestR8NameThatWasWrittenAgainKeepsPrecedence"), []edit{
-		{"server/waiver/tracker.go", "ranges = ranges.Add(waiver.Range)", "_ = waiver"},
+		{"server/waiver/knowledge.go", "ranges = ranges.Add(waiver.Range)", "_ = waiver"},
+	}},
+	{"R8", "A restored record needs no proof that it was not superseded", nameScript("TestR8RestoredServerDoesNotReturnASupersededObject"), []edit{
+		{"server/lookup/superseded.go", "\t\treturn location\n", "\t\treturn nil\n"},
 	}},
 	{"R8", "Servers exchange no rows", nameScript("TestR8ServersExchangeTheRowsOfAPartialPack"), []edit{
 		{"server/repair/salvagepack.go", "err = errors.Join(err, a.copyRowsFrom(peer, id))", "continue"},

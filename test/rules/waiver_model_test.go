@@ -74,8 +74,11 @@ func (m *waiverModel) runRandomStep() {
 		m.Logf("destroy the end of the pack on %v: destroys_header=%t deletes_catalog=%t", selected, destroysHeader, deletesCatalog)
 		m.restartWith(selected, func(server *machine) {
 			for _, path := range server.listLogFiles(m.shared.epoch, ".pack") {
-				server.disks.Overwrite(path, int64(len(server.disks.Content(path))-2*pack.BlockBytes), make([]byte, 2*pack.BlockBytes))
-				if destroysHeader {
+				// A placeholder can be shorter.
+				fileBytes := len(server.disks.Content(path))
+				zeros := make([]byte, min(fileBytes, 2*pack.BlockBytes))
+				server.disks.Overwrite(path, int64(fileBytes-len(zeros)), zeros)
+				if destroysHeader && fileBytes > 0 {
 					server.disks.Overwrite(path, 0, make([]byte, pack.BlockBytes))
 				}
 			}
@@ -140,8 +143,9 @@ func (m *waiverModel) isInAnyCatalog(number int) bool {
 	})
 }
 
+// isFailureOfALoss includes the refusal of a request that meets the epoch change at the end of a waiver or a repair.
 func isFailureOfALoss(err error) bool {
-	return errors.Is(err, protocol.DataLost) || errors.Is(err, protocol.Unavailable)
+	return errors.Is(err, protocol.DataLost) || errors.Is(err, protocol.Unavailable) || errors.Is(err, protocol.WrongEpoch)
 }
 
 func (m *waiverModel) checkBlobs() {

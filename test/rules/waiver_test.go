@@ -222,6 +222,31 @@ func TestR8NameThatWasWrittenAgainKeepsPrecedence(t *testing.T) {
 	}
 }
 
+func TestR8RestoredServerDoesNotReturnASupersededObject(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		shared, backup := s.storeObjectAndLoseItsLog()
+		s.waiveLosses()
+		laterEpoch := s.readLatestProjection().Epoch
+		s.sendObjectWrite("object", "other bytes").expectReceipt()
+		s.restartAll()
+		s.killAll()
+		s.a.deleteLog(laterEpoch)
+		s.a.writeBackup(backup)
+		s.a.deleteCatalog()
+		s.a.start()
+		s.waitForMembers(s.a)
+		s.sendRead(shared.receipts[0]).expectData(shared.payloads[0])
+		s.sendObjectRead("object").expectError(protocol.Unavailable)
+
+		s.b.start()
+		s.c.start()
+		s.waitForMembers(s.machines...)
+		s.waitForFinalSeals()
+		s.sendObjectRead("object").expectData("other bytes")
+	})
+}
+
 func TestR8WaiverOfAnEarlierReleaseMustBeRepeated(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -45,17 +45,25 @@ func (r *Resolver) Answer(request *transport.Request, frozen *protocol.FrozenReq
 	request.Reply(body, nil)
 }
 
-func (r *Resolver) findRecord(view *epoch.View, search lookup.Search) (*record.Entry, error) {
+// findRecord also returns the outcome if the record exists.
+func (r *Resolver) findRecord(view *epoch.View, search lookup.Search) (*record.Entry, protocol.FrozenOutcome, error) {
 	result, err := r.Finder.FindResult(view, search)
-	return search.SelectMatch(result.Entries), err
+	return search.SelectMatch(result.Entries), selectPresence(result), err
+}
+
+func selectPresence(result lookup.Result) protocol.FrozenOutcome {
+	if result.MayBeSuperseded {
+		return protocol.FrozenSupersedable
+	}
+	return protocol.FrozenPresent
 }
 
 func (r *Resolver) answerKey(view *epoch.View, endEpoch uint64, query protocol.FrozenQuery) (protocol.FrozenAnswer, error) {
-	binding, err := r.findRecord(view, lookup.NewKeySearch(query.Name, query.Key).Before(endEpoch))
+	binding, presence, err := r.findRecord(view, lookup.NewKeySearch(query.Name, query.Key).Before(endEpoch))
 	if binding != nil || err != nil {
-		return protocol.FrozenAnswer{Outcome: protocol.FrozenPresent}, err
+		return protocol.FrozenAnswer{Outcome: presence}, err
 	}
-	forward, err := r.findRecord(view, lookup.NewForwardSearch(query.Name, query.Key, 0).Before(endEpoch))
+	forward, _, err := r.findRecord(view, lookup.NewForwardSearch(query.Name, query.Key, 0).Before(endEpoch))
 	if forward == nil {
 		return protocol.FrozenAnswer{Outcome: protocol.FrozenAbsent}, err
 	}
@@ -79,7 +87,7 @@ func (r *Resolver) answerObject(view *epoch.View, frozen *protocol.FrozenRequest
 	if object == nil {
 		return protocol.FrozenAnswer{Outcome: protocol.FrozenAbsent}, err
 	}
-	answer := protocol.FrozenAnswer{Outcome: protocol.FrozenPresent}
+	answer := protocol.FrozenAnswer{Outcome: selectPresence(result)}
 	if !frozen.NeedsManifest {
 		return answer, nil
 	}

@@ -148,6 +148,11 @@ func (c *consultation) selectFinding() Finding {
 	if index := findOutcome(0, protocol.FrozenFailed, protocol.FrozenPresent); index >= 0 {
 		return c.findings[index]
 	}
+	for _, finding := range slices.Backward(c.findings) {
+		if finding.Outcome == protocol.FrozenSupersedable {
+			return finding
+		}
+	}
 	return c.findings[max(findOutcome(protocol.FrozenForwarded, protocol.FrozenWaived), 0)]
 }
 

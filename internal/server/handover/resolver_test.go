@@ -40,6 +40,7 @@ func TestConsultNeedsEveryEarlierOwnerForAnAbsence(t *testing.T) {
 	absent, present, forwarded := replyWith(0, protocol.FrozenAbsent, ""), replyWith(0, protocol.FrozenPresent, ""), replyWith(0, protocol.FrozenForwarded, "")
 	latePresent, silent := replyWith(time.Second, protocol.FrozenPresent, ""), replyWith(consultTimeout+time.Second, protocol.FrozenAbsent, "")
 	unproven, lost := replyWith(0, protocol.FrozenFailed, protocol.Unavailable), replyWith(0, protocol.FrozenFailed, protocol.DataLost)
+	supersedable := replyWith(0, protocol.FrozenSupersedable, "")
 	type handlers = map[string]servertest.Handler
 	for _, testCase := range []struct {
 		name            string
@@ -51,6 +52,10 @@ func TestConsultNeedsEveryEarlierOwnerForAnAbsence(t *testing.T) {
 	}{
 		{"absent on both", false, handlers{"a1": absent, "c2": absent}, protocol.FrozenAbsent, 1, nil},
 		{"waived on one", false, handlers{"a1": absent, "c2": replyWith(0, protocol.FrozenWaived, "")}, protocol.FrozenWaived, 2, nil},
+		{"restored and written again", false, handlers{"a1": supersedable, "a2": latePresent}, protocol.FrozenPresent, 2, nil},
+		{"restored, while a later owner is unreachable", false, handlers{"a1": supersedable}, 0, 0, protocol.Unavailable},
+		{"restored key that was bound again", true, handlers{"a1": supersedable, "a2": latePresent}, protocol.FrozenPresent, 2, nil},
+		{"restored on both", true, handlers{"a1": supersedable, "a2": supersedable}, protocol.FrozenSupersedable, 2, nil},
 		{"one unreachable", false, handlers{"a1": absent}, 0, 0, protocol.Unavailable},
 		{"one silent", false, handlers{"a1": absent, "a2": silent, "b2": silent}, 0, 0, protocol.Unavailable},
 		{"one without proof", false, handlers{"a1": absent, "a2": unproven}, 0, 0, protocol.Unavailable},

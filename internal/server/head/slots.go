@@ -31,7 +31,7 @@ func (h *Head) findObject(view *epoch.View, name string) (*record.Entry, error) 
 		return nil, h.Slots.ReferToOwner(role)
 	}
 	earlier, err := h.Slots.Consult(role.Earlier, query, false)
-	if earlier.Outcome == protocol.FrozenPresent {
+	if earlier.Outcome == protocol.FrozenPresent || earlier.Outcome == protocol.FrozenSupersedable {
 		return nil, h.Slots.ReferTo(earlier.Chain)
 	}
 	return nil, err
@@ -61,7 +61,9 @@ func (h *Head) findKeyOfSlot(w *Write) (*record.Entry, error) {
 		return original, err
 	case !role.IsOwner:
 		return nil, h.Slots.ReferToOwner(role)
-	case earlier.Outcome == protocol.FrozenPresent:
+	case earlier.Outcome == protocol.FrozenSupersedable && earlier.Chain != w.view.Projection.Chain:
+		return nil, h.Slots.ReferTo(earlier.Chain)
+	case earlier.Outcome == protocol.FrozenPresent, earlier.Outcome == protocol.FrozenSupersedable:
 		return nil, protocol.Errorf(protocol.Unavailable, "the index of %s lacks an idempotency key that another server of its chain holds", h.Name)
 	case earlier.Outcome == protocol.FrozenForwarded && !w.NamesFile():
 		return nil, newForwardError(earlier.Chain, earlier.NextChain)

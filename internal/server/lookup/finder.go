@@ -58,6 +58,8 @@ type Result struct {
 	Entries []record.Entry
 	// HasUnidentifiedLoss is true if Entries are complete only by a waiver.
 	HasUnidentifiedLoss bool
+	// MayBeSuperseded is true if the name or key of the first entry may have been written again on a later owner of its slot.
+	MayBeSuperseded bool
 }
 
 // Find is FindResult for a caller that needs only the entries.
@@ -102,7 +104,7 @@ func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 		entries, err := f.queryStore(search.Requester, view.History, request)
 		known := protocol.LookupResponse{Entries: entries}
 		search.restrictResponse(&known)
-		if err == nil && search.IsSufficient(known.Entries) {
+		if err == nil && search.IsSufficient(known.Entries) && f.findSupersedable(view.History, &search, known.Entries) == nil {
 			return Result{Entries: known.Entries}, nil
 		}
 		if refusal := convertRefusal(err); refusal != nil {
@@ -126,12 +128,15 @@ func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 		addWaivedGaps(&response, unreported)
 		search.restrictResponse(&response)
 		if search.IsSufficient != nil && search.IsSufficient(response.Entries) {
-			return Result{Entries: response.Entries}, nil
+			location := f.findSupersedable(view.History, &search, response.Entries)
+			if location == nil || coversLaterRecords(&response, provisional, location) {
+				return Result{Entries: response.Entries, MayBeSuperseded: location != nil}, nil
+			}
 		}
 		// The row of a lost run shows that the name or key is taken, whatever another catalog says.
 		isContradicted := len(losses) > 0 && len(response.Entries) == 0 && (search.Kind == protocol.QueryObject || len(response.Gaps) > 0)
 		if page == nil && !isTruncated && !isContradicted && len(provisional) == 0 && search.isCoveredBy(&response) {
-			result := Result{response.Entries, len(response.Gaps) > 0}
+			result := Result{Entries: response.Entries, HasUnidentifiedLoss: len(response.Gaps) > 0}
 			if !hasUnreadableEntry(result.Entries) {
 				return result, nil
 			}

@@ -64,7 +64,7 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 	}
 	local, localError := t.Finder.FindResult(view, lookup.NewObjectSearch(name).Before(role.FreezeEpoch).ForReader(requester))
 	switch {
-	case len(local.Entries) > 0:
+	case len(local.Entries) > 0 && !local.MayBeSuperseded:
 		return foundObject{chain: view.Projection.Chain, entry: &local.Entries[0]}, nil
 	case !role.IsOwner:
 		return foundObject{}, t.Slots.ReferToOwner(role)
@@ -77,6 +77,10 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 		return foundObject{}, localError
 	case err != nil:
 		return foundObject{}, err
+	case len(local.Entries) > 0:
+		return foundObject{chain: view.Projection.Chain, entry: &local.Entries[0]}, nil
+	case earlier.Outcome == protocol.FrozenSupersedable:
+		return foundObject{chain: earlier.Chain, manifest: earlier.Manifest}, nil
 	}
 	absence := protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
 	if local.HasUnidentifiedLoss || earlier.Outcome == protocol.FrozenWaived {

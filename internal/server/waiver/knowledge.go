@@ -70,3 +70,12 @@ func ListAppliedRanges(history *cluster.History, epochNumber uint64, state stora
 	}
 	return applied
 }
+
+// ListEverWaived returns the ranges of the log of epochNumber whose names and keys may have been written again. chain may be nil.
+func ListEverWaived(chain *cluster.Chain, history *cluster.History, epochNumber uint64) rangeset.Set {
+	ranges := chain.ListFormerlyWaivedRanges(epochNumber)
+	for _, waiver := range ListOfEpoch(history, epochNumber) {
+		ranges = ranges.Add(waiver.Range)
+	}
+	return ranges
+}

@@ -121,11 +121,7 @@ func (t *Tracker) ListChanges(history *cluster.History) (changes []cluster.Waive
 	return changes
 }
 
-// ListEverWaived returns the ranges of the log of epochNumber whose names and keys may have been written again.
+// ListEverWaived is the function of that name for the latest map and history.
 func (t *Tracker) ListEverWaived(epochNumber uint64) rangeset.Set {
-	ranges := t.Topology.Snapshot().Chain.ListFormerlyWaivedRanges(epochNumber)
-	for _, waiver := range ListOfEpoch(t.Epochs.View().History, epochNumber) {
-		ranges = ranges.Add(waiver.Range)
-	}
-	return ranges
+	return ListEverWaived(t.Topology.Snapshot().Chain, t.Epochs.View().History, epochNumber)
 }

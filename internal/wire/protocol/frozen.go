@@ -83,6 +83,8 @@ const (
 	FrozenFailed
 	// FrozenWaived is an absence that rests on a waiver. It answers only a read of a manifest and a query for a directory.
 	FrozenWaived
+	// FrozenSupersedable is FrozenPresent in a range that was ever waived, so that a later owner's record has precedence.
+	FrozenSupersedable
 )
 
 // FrozenAnswer answers one FrozenQuery.
@@ -99,7 +101,7 @@ type FrozenAnswer struct {
 func (a *FrozenAnswer) Append(data []byte) []byte {
 	data = append(data, byte(a.Outcome))
 	switch a.Outcome {
-	case FrozenPresent:
+	case FrozenPresent, FrozenSupersedable:
 		data = codec.AppendUint64(data, uint64(checksum.Compute(a.Manifest)))
 		return append(codec.AppendVarint(data, uint64(len(a.Manifest))), a.Manifest...)
 	case FrozenForwarded:
@@ -119,7 +121,7 @@ func DecodeFrozenAnswers(body []byte, count int) ([]FrozenAnswer, error) {
 		answer.Outcome = FrozenOutcome(decoder.ReadUint8())
 		switch answer.Outcome {
 		case FrozenAbsent, FrozenWaived:
-		case FrozenPresent:
+		case FrozenPresent, FrozenSupersedable:
 			expected := checksum.Sum(decoder.ReadUint64())
 			answer.Manifest = append([]byte(nil), decoder.ReadBytes(decoder.ReadVarint())...)
 			if checksum.Compute(answer.Manifest) != expected {
