@@ -36,7 +36,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/payload.go", "merged != nil {", "merged != nil && false {"},
 	}},
 	{"R17", "The archiver waits for an index that no repair can rebuild", testID{"internal/storage", "TestSegmentWithoutItsIndexAndItsUncommittedEndIsArchived"}, []edit{
-		{"storage/salvage.go", "if discarded == nil {", "if discarded == nil || true {"},
+		{"storage/salvage.go", "if position < 0 {", "if position < 0 || true {"},
 	}},
 	{"R2", "A patch succeeds although its pack was not replaced", testID{"internal/storage", "TestPatchOfADestroyedPackFails"}, []edit{
 		{"storage/patch.go", "view.isPack && len(remaining) > 0", "view.isPack && len(remaining) < 0"},
