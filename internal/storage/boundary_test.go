@@ -60,6 +60,9 @@ func TestDamageOfAnIndexedBatchCoversItsImitation(t *testing.T) {
 		}
 		m.verifyLog(log)
 		expectDamage("verification")
+		if err := m.CheckReadable(log.id, enclosing); err != nil || !m.IsDamageProven(log.id, enclosing) {
+			t.Errorf("CheckReadable = %v and is_damage_proven=%t, expected that the imitation is no intact batch", err, m.IsDamageProven(log.id, enclosing))
+		}
 		// The peer's copy lacks the same header.
 		peerData := slices.Clone(log.data)
 		clear(peerData[enclosing.Start:][:batch.SectorBytes])

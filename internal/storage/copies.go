@@ -76,7 +76,7 @@ var errIntact = errors.New("a batch is intact")
 // and no intact batch. A Damaged range may be intact if it was marked after a read error.
 func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
 	return s.visitCopies(log, r, func(g segment.Segment) error {
-		return scanCopy(g, r, func(found segment.Span) error {
+		return s.scanCopy(g, r, func(found segment.Span) error {
 			if found.IsIntact {
 				return errIntact
 			}
@@ -97,7 +97,7 @@ func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 			return err
 		}
 		stored := rangeset.Range{Start: r.Start, End: min(r.End, end-end%batch.Alignment+batch.Alignment)}
-		return scanCopy(g, stored, func(found segment.Span) error {
+		return s.scanCopy(g, stored, func(found segment.Span) error {
 			if found.IsIntact && g == view.Segment && !view.isPack && view.Contains(found.Range) && s.isDamaged(view, found.Range) {
 				intact = found.Range
 			}
@@ -111,9 +111,9 @@ func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 }
 
 // scanCopy calls visit for each span of g that starts in r. It fails if bytes could not be read.
-func scanCopy(g segment.Segment, r rangeset.Range, visit func(segment.Span) error) error {
+func (s *Store) scanCopy(g segment.Segment, r rangeset.Range, visit func(segment.Span) error) error {
 	r.Start = max(g.Start, r.Start)
-	scanner := segment.NewScanner(segment.Slice{Range: r, Segment: g, IsReadable: true})
+	scanner := segment.NewScanner(segment.Slice{Range: r, Segment: g, IsReadable: true, Boundaries: extentBoundaries{s}})
 	defer scanner.Close()
 	for found := range scanner.ScanRange(r) {
 		if err := visit(found); err != nil {

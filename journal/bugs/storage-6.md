@@ -42,5 +42,6 @@ The script asserted that the blob lands at the predicted offset, which the fix p
 - **Fix.** After invalid metadata in such a log, a scan resumes at the boundary that the index or the pack's batch table states. If a segment's index is unreadable too, its damage extends to the end of the extent.
 - **Test.** `TestImitationInAnIndexedBatchIsNotCopiedToANewServer` returns a forged byte without the fix. internal/storage/boundary_test.go covers restores and packs.
 - **Cost.** One read of the index for each invalid header.
+- **Regression,** found by a model acting as a tester. The scans that prove damage still found the imitation intact, so `declare-lost range` refused for ever. They now use the same boundaries.
 
 While a chain still has a server of 2f5e6884, that server adopts imitations as before.

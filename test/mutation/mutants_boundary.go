@@ -23,6 +23,9 @@ var _ = registerMutants([]mutant{
 	{"R15", "An imitation in an indexed batch counts as held", testID{"internal/storage", "TestDamageOfAnIndexedBatchCoversItsImitation"}, []edit{
 		{"storage/segment/scanner.go", "end = c.FindBoundary(end)", ""},
 	}},
+	{"R15", "An imitation disproves the damage of its batch", testID{"internal/storage", "TestDamageOfAnIndexedBatchCoversItsImitation"}, []edit{
+		{"storage/copies.go", ", Boundaries: extentBoundaries{s}", ""},
+	}},
 	{"R15", "A restore resumes at a peer's imitation", testID{"internal/storage", "TestDamageOfAnIndexedBatchCoversItsImitation"}, []edit{
 		{"storage/restore.go", "local = r.extendToBoundary(local)", ""},
 	}},
