@@ -26,6 +26,7 @@ func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
 	if err := next.Validate(); err != nil {
 		return protocol.Errorf(ErrInvalidArgument, "cluster map: %v", err)
 	}
+	next = next.StateFormat()
 	o := c.startOperation(ctx)
 	if _, err := o.waitForMap(0); err != nil {
 		return err

@@ -32,6 +32,8 @@ A new field of the map raises `SelectFormat`. That is the only mechanism that ex
 - The change needs the status of every server and spare. The first handover had accepted two of three per chain; a silent one could then return and be stuck.
 - A server with an older format gets no map, no answer to its heartbeats, seals or relayed requests, and its reports are ignored.
 - A command with an older format cannot change the map. Checking that the format does not fall is not enough, since it keeps `minimum_format` and drops the field.
+- A change that needs a later format also states it in `minimum_format`, which never falls. A server of 2f5e6884 had committed `mirror enable` without the field, and reported success;
+  a model acting as a tester found that. The check of an upgrade had missed it, because it raised only `minimum_format`.
 
 ## Log format
 

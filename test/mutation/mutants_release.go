@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{"Upgrade", "The map gets a format that a server cannot read", testID{"test/rules", "TestMapFormatRisesOnlyOnceEveryServerReadsIt"}, []edit{
 		{"server/release.go", "next.CheckReaderFormat(server.Name, status.MapFormat)", "nil"},
 	}},
+	{"Upgrade", "An older server may commit a change without its new field", testID{"test/admin", "TestChangeWithANewFieldStatesItsFormat"}, []edit{
+		{"../client/admin.go", "next = next.StateFormat()", ""},
+	}},
 	{"Upgrade", "A command that cannot read the map changes it", earlierRelayTest, []edit{
 		{"server/clustermap.go", `current.CheckReaderFormat("this command", callerFormat)`, "nil"},
 	}},

@@ -18,6 +18,17 @@ func (m *Map) CheckReaderFormat(name string, readerFormat int) error {
 	return nil
 }
 
+// StateFormat returns m, or a copy whose MinimumFormat is its format if OldestSupportedRelease cannot read that.
+// A server that is asked to commit a map drops the fields that it does not know, but refuses such a MinimumFormat.
+func (m *Map) StateFormat() *Map {
+	if m.SelectFormat() <= OldestSupportedFormat {
+		return m
+	}
+	stated := *m
+	stated.MinimumFormat = m.SelectFormat()
+	return &stated
+}
+
 // NewUnsupportedReleaseError describes the server called name, which is older than OldestSupportedRelease.
 func NewUnsupportedReleaseError(name string) error {
 	return fmt.Errorf("%s runs a release before %s: upgrade every server to %[2]s first, or stop all servers and start them with this release", name, OldestSupportedRelease)

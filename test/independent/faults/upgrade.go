@@ -2,12 +2,14 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/test/independent/session"
 )
 
 // UpgradeEpisodeName is the name of the fault during which one host is drained and upgraded.
@@ -20,7 +22,7 @@ const hostCount = 3
 // but the last, while releases are mixed. At the end the map excludes the old release, and every node restarts.
 func planUpgrade(binary string, mixed []episode) (plan []episode) {
 	for host := range hostCount {
-		plan = append(plan, episode{name: UpgradeEpisodeName, inject: func(i *injector, ctx context.Context) error { return i.upgradeHost(ctx, host, binary) }})
+		plan = append(plan, episode{name: UpgradeEpisodeName, inject: func(i *injector, ctx context.Context) error { return i.upgradeHost(ctx, hostCount-1-host, binary) }})
 		if host < hostCount-1 {
 			plan = append(plan, episode{name: "refused-format", inject: (*injector).expectFormatRefusal})
 			plan = append(plan, mixed...)
@@ -76,13 +78,32 @@ func (i *injector) changeFormat(ctx context.Context) error {
 	return i.session.Client.ChangeClusterMap(ctx, next)
 }
 
+// expectFormatRefusal adds a field that the old release does not know. Each attempt may reach another server.
 func (i *injector) expectFormatRefusal(ctx context.Context) error {
-	return waitUntil(ctx, recoveryTimeout, func() error {
-		if err := i.changeFormat(ctx); !errors.Is(err, client.ErrInvalidArgument) {
-			return fmt.Errorf("the change of the map's format beside old servers returned %v, expected invalid_argument", err) //nolint:errorlint // It may be nil.
+	for range 2 * len(i.cluster.listNodes("server")) {
+		attempt, err := session.Open(i.target, 0, i.recorder)
+		if err != nil {
+			return err
 		}
-		return nil
-	})
+		err = addMirror(ctx, attempt.Client)
+		attempt.Close()
+		if !errors.Is(err, client.ErrInvalidArgument) && !errors.Is(err, client.ErrWritten) {
+			return errors.Join(errors.New("a map with a mirror was not refused beside old servers"), err)
+		}
+	}
+	return nil
+}
+
+func addMirror(ctx context.Context, store *client.Client) error {
+	current, err := store.ClusterMap(ctx)
+	if err != nil {
+		return err
+	}
+	next := current.Next()
+	if err := json.Unmarshal([]byte(`{"mirror": {"generation": 1}}`), next); err != nil {
+		return err
+	}
+	return store.ChangeClusterMap(ctx, next)
 }
 
 // raiseFormat also checks that the old command can no longer change the map.
