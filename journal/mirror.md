@@ -33,6 +33,7 @@ and agent shared **3 cores**, which other jobs also used at a low priority. Thre
 | The same from packs | 244 to 246 MB/s; 4.5 to 4.8 core-seconds per GB; 120 MiB |
 | Duration of `mirror wait`, one chain at 100 MB/s for 9 s | 1.3 to 2.3 s in 17 calls |
 | The same, with SIGKILL of the tail | 1.3 to 2.3 s in 16 calls |
+| MinIO paused for 67 s under 17 MB/s on 4 chains (one run) | No append failed; peak 858 MiB; the backlog of 1.1 GB took 5.1 s |
 
 **1 GB/s was not measured.** It needs about 6 cores for chunks and 5 more for packs. Of the agent's time, ChaCha20-Poly1305 took 28%, copies 28%, system calls 14% and
 zstd's search 12%. No part dominates, and age fixes the cipher, so this was left alone. The memory is the collector's limit of 850 MiB, not the live data, which two quotas
@@ -57,10 +58,11 @@ The simulation found these in its first 200 seeds:
 - A `damaged` record had its pack's attempt ID, so two agents wrote the same key. That broke R21. It now has an attempt of its own.
 - After a clock was set back by an hour, the rate limit slept for that hour.
 
-Reading the code found these:
+Reading the code, and pausing a store, found these:
 
 - The memory quota counted a chunk's bytes, but an upload to S3 holds a buffer of 16 MiB. A hung bucket could have taken gigabytes.
 - With a `read` token, the agent would have uploaded a map without its revoked tokens. It now checks its role first.
+- Reports waited for the check of the store, so a paused MinIO looked like a stopped agent. Another task now sends them.
 - A failed upload stayed in `status` forever if a pack then supplied its range and the chain was idle.
 
 A testing model that had not written the code found these on real processes, within 20 minutes of the first version:

@@ -121,9 +121,9 @@ type session struct {
 
 	chunkMemory, packUploads *quota
 	limiter                  *rateLimiter
-	// progress wakes the reporter.
-	progress platform.Signal
-	mapLock  platform.Lock
+	// progress follows an upload, and publication the check of the store that lets it be reported.
+	progress, publication platform.Signal
+	mapLock               platform.Lock
 
 	// mutex also guards the chains and their logs.
 	mutex      sync.Mutex
@@ -137,8 +137,9 @@ type session struct {
 	// rollback, once set, stops all uploads: the mirror has committed data that the cluster lacks.
 	rollback error
 	// failure ends the session.
-	failure   error
-	auditTime time.Time
+	failure error
+	// storeCheckTime is when the last check of the store began.
+	auditTime, storeCheckTime time.Time
 	// problems are those that concern every chain.
 	problems problemSet
 }
@@ -146,7 +147,7 @@ type session struct {
 func newSession(config Config, servers *serverPool, m *cluster.Map) *session {
 	tasks := platform.NewTaskGroup(config.Runtime)
 	return &session{
-		Config: config, tasks: tasks, servers: servers, mirror: m.Mirror, clusterMap: m, progress: tasks.NewSignal(),
+		Config: config, tasks: tasks, servers: servers, mirror: m.Mirror, clusterMap: m, progress: tasks.NewSignal(), publication: tasks.NewSignal(),
 		chunkMemory: newQuota(tasks, chunkMemoryBytes), packUploads: newQuota(tasks, maxPackUploads),
 		limiter: &rateLimiter{tasks: tasks, bytesPerSecond: config.MaxBytesPerSecond},
 	}
@@ -236,6 +237,7 @@ func (s *session) runParallel(count, concurrency int, task func(index int) error
 // run returns nil when ctx ends or the map's Mirror changes.
 func (s *session) run(ctx context.Context) error {
 	s.Logger.Info("mirroring", "store", s.Store.String(), "cluster", s.repository.Root.ClusterID, "generation", s.mirror.Generation, "chain_count", len(s.listOwnedChains()))
+	s.tasks.Go(s.runPublications)
 	s.tasks.Go(s.runReports)
 	s.tasks.Go(s.runAudits)
 	if s.Name == cluster.DefaultMirrorAgent {

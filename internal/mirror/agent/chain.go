@@ -54,6 +54,9 @@ type chain struct {
 	// damage lists the damaged objects whose content the mirror may lack.
 	damage []damagedObject
 
+	// published is the coverage that reports state, or nil.
+	published *protocol.MirrorCoverage
+
 	startedPackCount int
 	// After a failure of the store, no chunk is fetched before retryTime.
 	retryTime  time.Time

@@ -74,35 +74,47 @@ func (s *session) newReport(chainID uint32, problem error) protocol.MirrorReport
 	return report
 }
 
-// runReports tells the servers of each chain what the mirror holds, after each upload and at least once per round.
-func (s *session) runReports() {
-	ctx := s.tasks.Context()
-	published := map[*chain]*protocol.MirrorCoverage{}
-	// A server gets no report while it has not answered the previous one, so reports arrive in order.
-	isBusy := map[string]bool{}
-	for ; ctx.Err() == nil; s.progress.Wait(ctx, roundInterval) {
+// runPublications lets the coverage of the chains be reported, after each upload and at least once per round.
+// Uploads count only if they went to the mirror, and not into an emptied bucket or below an unmounted directory.
+func (s *session) runPublications() {
+	for ctx := s.tasks.Context(); ctx.Err() == nil; s.progress.Wait(ctx, roundInterval) {
 		chains := s.listOwnedChains()
 		coverages := make([]*protocol.MirrorCoverage, len(chains))
 		s.withMutex(func() {
+			s.storeCheckTime = s.Runtime.Now()
 			for index, c := range chains {
 				coverages[index] = c.describeCoverage()
 			}
 		})
-		// The uploads count only if they went to the mirror, and not into an emptied bucket or below an unmounted directory.
 		err := s.repository.CheckGeneration(ctx)
-		if repository.IsObjectFailure(err) || errors.Is(err, protocol.InvalidArgument) {
-			s.withMutex(func() { s.failure = err })
-			return
-		}
 		s.setProblem(&s.problems, activityStore, err)
 		s.withMutex(func() {
-			for index, c := range chains {
-				if err == nil {
-					published[c] = coverages[index]
-				}
-				report := s.describeChain(c, published[c])
+			if repository.IsObjectFailure(err) || errors.Is(err, protocol.InvalidArgument) {
+				s.failure = err
+			}
+			for index := 0; err == nil && index < len(chains); index++ {
+				chains[index].published = coverages[index]
+			}
+		})
+		s.publication.Notify()
+		s.tasks.Sleep(minReportInterval)
+	}
+}
+
+// runReports tells the servers of each chain what is published, and what fails, also while the store hangs.
+func (s *session) runReports() {
+	// A server gets no report while it has not answered the previous one, so reports arrive in order.
+	isBusy := map[string]bool{}
+	for ctx := s.tasks.Context(); ; {
+		if s.publication.Wait(ctx, 2*roundInterval); ctx.Err() != nil {
+			return
+		}
+		chains := s.listOwnedChains()
+		s.withMutex(func() {
+			for _, c := range chains {
+				report := s.describeChain(c)
 				for _, address := range listAddresses(&s.clusterMap.Chains[c.id]) {
-					if isBusy[address] {
+					if isBusy[address] || s.failure != nil {
 						continue
 					}
 					isBusy[address] = true
@@ -114,22 +126,24 @@ func (s *session) runReports() {
 				}
 			}
 		})
-		s.tasks.Sleep(minReportInterval)
 	}
 }
 
 // describeChain needs the mutex.
-func (s *session) describeChain(c *chain, coverage *protocol.MirrorCoverage) protocol.MirrorReport {
+func (s *session) describeChain(c *chain) protocol.MirrorReport {
 	now := s.Runtime.Now()
 	c.pruneDamage()
 	problem := cmp.Or(s.rollback, s.problems.findProblem(now, outageDelay), c.problems.findProblem(now, outageDelay))
+	if problem == nil && now.Sub(s.storeCheckTime) > outageDelay {
+		problem = protocol.Errorf(protocol.Unavailable, "store %s has not answered for over %v", s.Store, outageDelay)
+	}
 	if problem == nil && len(c.damage) > 0 {
 		problem = c.damage[0].err
 	}
 	report := s.newReport(c.id, problem)
 	report.IsClusterBehind, report.DamagedObjects, report.AuditTime = s.rollback != nil, len(c.damage), s.auditTime
 	if s.rollback == nil {
-		report.Coverage = coverage
+		report.Coverage = c.published
 	}
 	return report
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,7 +35,8 @@ type uploadFixture struct {
 	recordMutex sync.Mutex
 	projections []*cluster.Projection
 	// uploads describes each object, in the order of the uploads.
-	uploads []string
+	uploads    []string
+	lastReport protocol.MirrorReport
 }
 
 func (f *uploadFixture) Put(ctx context.Context, key string, content io.Reader) error {
@@ -65,6 +67,9 @@ func (f *uploadFixture) answer(request *transport.Request) {
 		_ = request.DecodeJSON(&fetch)
 		data := buildLog(fetch.Log)
 		request.Reply(nil, buffer.Copy(data[min(fetch.Range.Start, 3*batchBytes):min(fetch.Range.End, 3*batchBytes)]))
+	case protocol.TypeMirrorReport:
+		f.lastReport = protocol.MirrorReport{}
+		request.ReplyJSON(struct{}{}, request.DecodeJSON(&f.lastReport))
 	default:
 		request.ReplyJSON(struct{}{}, nil)
 	}
@@ -209,4 +214,35 @@ func testPackRecord(t *testing.T) {
 	damageKey := layout.Key{Kind: layout.KindDamaged, Log: key.Log, Range: key.Range, Number: key.Attempt, Attempt: 2}
 	testutil.RequireNoError(t, f.repository.WriteJSON(ctx, damageKey, layout.DamageRecord{Key: key.String()}))
 	checkCoverage("after another process has found it damaged", 0)
+}
+
+// hungStore answers no read until its context ends.
+type hungStore struct {
+	objectstore.Store
+	isHung *atomic.Bool
+}
+
+func (s hungStore) Get(ctx context.Context, key string, offset, lengthBytes int64) (io.ReadCloser, error) {
+	if s.isHung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s.Store.Get(ctx, key, offset, lengthBytes)
+}
+
+func TestReportsNameAHungStore(t *testing.T) { synctest.Test(t, testHungStore) }
+
+func testHungStore(t *testing.T) {
+	f, isHung := openFixture(t, cluster.Mirror{Generation: 1}), &atomic.Bool{}
+	f.Store = hungStore{f.Store, isHung}
+	f.tasks.Go(f.runPublications)
+	f.tasks.Go(f.runReports)
+	f.mirrorLatestEpoch()
+	isHung.Store(true)
+	time.Sleep(2 * outageDelay)
+	f.recordMutex.Lock()
+	defer f.recordMutex.Unlock()
+	if !strings.Contains(f.lastReport.Problem, "has not answered") || f.lastReport.Coverage == nil {
+		t.Errorf("last report = %+v, expected the earlier coverage and that the store has not answered", f.lastReport)
+	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// maxMirrorLagSeconds equals the threshold of the alert.
 	maxMirrorLagSeconds = 5 * 60
-	// maxMirrorSilenceSeconds exceeds the timeout after which an agent reports a hung store.
+	// maxMirrorSilenceSeconds leaves a starting agent the time to read the store.
 	maxMirrorSilenceSeconds = 90
 )
 
