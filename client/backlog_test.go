@@ -190,3 +190,25 @@ func TestShortBacklogOpensNoFurtherConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogBehindASlowHeadJoinsASecondQueueAtOnce(t *testing.T) {
+	const appendCount, headDelay = 40, 600 * time.Millisecond
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		home, _ := m.appendText(c, "camera", blob)
+		m.chains[home].intercept = interceptWrites(func() error {
+			m.scheduler.Sleep(headDelay)
+			return nil
+		})
+		c.topology.findChain(uint32(home)).smallWindow.meanLatency = headDelay
+		promptCount := 0
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) {
+			if _, latency := m.appendText(c, "camera", blob); latency < queueJoinDelays[0]/2 {
+				promptCount++
+			}
+		})
+		if promptCount < appendCount/4 {
+			t.Errorf("%d appends had a prompt receipt from the idle chain, expected at least %d", promptCount, appendCount/4)
+		}
+	})
+}

@@ -7,9 +7,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
-// queueJoinDelays has the time in a queue that advances after which an append also waits in
-// a second, a third and a fourth one. A head serves its clients equally, so more queues give
-// the clients with the oldest backlog the largest share. See journal/flow-control.md.
+// queueJoinDelays has the delay after which an append also waits in a second, a third and a fourth queue. It counts
+// the time in a queue that advances, and the first also counts the time that the head will take afterwards. A head serves
+// its clients equally, so more queues give the clients with the oldest backlog the largest share. See journal/flow-control.md.
 var queueJoinDelays = [...]time.Duration{400 * time.Millisecond, time.Second, 3 * time.Second}
 
 // standby is an append's position in the window of a chain other than its active one.
@@ -48,10 +48,14 @@ func (f *failover) balanceBacklog(now time.Time) (wakeTime time.Time) {
 // since every server may be paused.
 func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
-	if c.progress.current == 0 {
+	headDelay := c.window.estimateHeadDelay(now)
+	if c.progress.current+headDelay == 0 {
 		return now.Add(maxWait)
 	}
 	for _, delay := range queueJoinDelays[len(f.standbys):] {
+		if len(f.standbys) == 0 {
+			delay -= headDelay
+		}
 		if dueTime := c.queueTime.Add(delay); now.Before(dueTime) {
 			return dueTime
 		}

@@ -228,6 +228,16 @@ func (w *sendWindow) measureQueueProgress(slot *windowSlot, queueTime time.Time)
 	return max(0, min(w.lastAdvance.Sub(queueTime), w.activeTime-slot.waiter.initialActiveTime))
 }
 
+// estimateHeadDelay returns the mean latency while receipts keep arriving, and otherwise zero.
+func (w *sendWindow) estimateHeadDelay(now time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now.Sub(w.lastAdvance).Abs() > w.meanLatency {
+		return 0
+	}
+	return w.meanLatency
+}
+
 func (w *sendWindow) getMeanLatency() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{"P5", "Probes are too rare for a short timeout", testID{"client", "TestProbesOfABackloggedHeadFollowItsQueueAndTheTimeout"}, []edit{
 		{"../client/probe.go", "max(timeout/4, time.Second)", "max(timeout*4, time.Second)"},
 	}},
+	{"P5", "A backlog ignores the head's delay when it joins a second queue", testID{"client", "TestBacklogBehindASlowHeadJoinsASecondQueueAtOnce"}, []edit{
+		{"../client/standby.go", "delay -= headDelay", "delay -= 0"},
+	}},
 	{"P5", "A new epoch does not end the held requests", testID{"test/rules", "TestHeldTopologyRequestsEndWithTheNextEpoch"}, []edit{
 		{"server/epochwait.go", "number >= waiter.awaitedEpoch ||", "number > waiter.awaitedEpoch ||"},
 	}},
