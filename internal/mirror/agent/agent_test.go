@@ -153,3 +153,20 @@ func TestRateLimiterGivesChunksPrecedence(t *testing.T) {
 		}
 	})
 }
+
+func TestPackWithoutAHeaderIsAwaitedAfterItsLossIsDeclared(t *testing.T) {
+	r := rangeset.Range{End: batchBytes}
+	log := &logState{length: r.End}
+	for attempt := range 3 * maxHeaderFailureCount {
+		if !log.acceptsPack(r) {
+			t.Fatalf("the pack is skipped after %d attempts", attempt)
+		}
+		if attempt == 2*maxHeaderFailureCount {
+			log.lost = rangeset.Set{r}
+		}
+		log.recordMissingHeader(r)
+	}
+	if log.acceptsPack(r) {
+		t.Error("the pack is awaited forever, although no substitute appears")
+	}
+}

@@ -94,6 +94,9 @@ type logState struct {
 	unreadPacks []repository.Entry
 	// skippedPacks has the packs that are not uploaded again, although they are not intact.
 	skippedPacks rangeset.Set
+	// headerlessPacks have had no known size. headerFailureCount counts the attempts at those that were declared lost.
+	headerlessPacks    rangeset.Set
+	headerFailureCount int
 	// chunks may exist in the store, valid or not.
 	chunks []layout.Key
 	// added is what this process has added to covered since the last listing began.

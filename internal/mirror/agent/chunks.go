@@ -191,7 +191,7 @@ func (s *session) fetchChunk(address string, log *logState, requested rangeset.R
 	}
 	s.withMutex(func() {
 		for _, r := range packs {
-			if log.acceptsPack(r) {
+			if log.acceptsPack(r) && !log.headerlessPacks.Contains(r) {
 				log.archived = log.archived.Add(r)
 			}
 		}

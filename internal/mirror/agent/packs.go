@@ -22,6 +22,21 @@ func (l *logState) acceptsPack(r rangeset.Range) bool {
 	return r.End <= l.length && !l.skippedPacks.Contains(r)
 }
 
+// maxHeaderFailureCount attempts take a minute, in which the servers substitute the header of a pack that was declared lost.
+const maxHeaderFailureCount = 15
+
+// recordMissingHeader lets the batches of the pack r travel as chunks. If its loss was declared
+// and no substitute appears, it is skipped until the next listing, so that waits can return.
+func (l *logState) recordMissingHeader(r rangeset.Range) {
+	l.headerlessPacks = l.headerlessPacks.Add(r)
+	if !slices.ContainsFunc(l.lost, r.Overlaps) {
+		return
+	}
+	if l.headerFailureCount++; l.headerFailureCount%maxHeaderFailureCount == 0 {
+		l.skippedPacks = l.skippedPacks.Add(r)
+	}
+}
+
 // runPackUploads starts the upload of each new pack of c, and deletes the chunks that packs cover.
 func (s *session) runPackUploads(c *chain) {
 	var retryDelay time.Duration
@@ -169,8 +184,7 @@ func (s *session) uploadPack(c *chain, log *logState, r rangeset.Range) (isSourc
 	reader := pack.Reader{ID: source.id, File: source}
 	header, err := reader.RecoverHeader()
 	if errors.Is(err, pack.ErrCorrupt) {
-		// Its size is unknown, so its batches travel as chunks.
-		s.withMutex(func() { log.skippedPacks = log.skippedPacks.Add(r) })
+		s.withMutex(func() { log.recordMissingHeader(r) })
 	}
 	if err != nil {
 		return true, fmt.Errorf("fetch the header of %v: %w", source.id, err)
