@@ -82,6 +82,12 @@ The simulation had none of these: it has one store, one key pair and no declared
 
 Mutants that only rare seeds killed were moved to scripted tests: a damaged pack that no agent had read occurred in 1 of 16 seeds, because the simulated archiver overtakes the chunks.
 
+## Checks
+
+1,300 new seeds of `TestMirrorSeeds` passed after those changes (`-seed 200010000 -seeds 5000` and `-seed 200020000 -seeds 1500`), before the last change to packs without a header.
+One earlier seed failed outside the mirror: a server kept a segment whose write had met a full disk, although a pack had replaced it. That costs only space.
+No test covers a bucket with TLS, versioning or restricted credentials, or the upload of a revocation list.
+
 ## Left open
 
 - `mirror read` searches a log's packs in order. A catalog of the mirror, which reads during a restore need anyway, would remove that.
