@@ -62,7 +62,7 @@ var _ = registerMutants([]mutant{
 		{"../client/read.go", "stream.selectPieceLength(whole.offset)", "stream.pieceBytes"},
 	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
+		{"server/head/conflicts.go", "w.view.Replica.Batcher.WaitForSubmitted()", "error(nil)"},
 	}},
 	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
 		{"server/head/head.go", "h.attempts.isRetried(w)", "false && h.attempts.isRetried(w)"},
