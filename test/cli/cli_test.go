@@ -93,10 +93,16 @@ func (c *command) waitForExit() int {
 // noMatchPattern matches the explanation of an empty result, which testEmptyResultsAreExplained checks.
 var noMatchPattern = regexp.MustCompile(`^warning: nothing matches: .*\n$`)
 
+// hasExplainedEmptyResult reports whether stdout has no entry, and stderr only says so. usage always prints its headings.
+func (c *command) hasExplainedEmptyResult() bool {
+	isEmpty := strings.Trim(c.stdout.String(), "[]\n") == "" || c.Args[1] == "usage"
+	return isEmpty && noMatchPattern.Match(c.stderr.Bytes())
+}
+
 // requireSuccess returns stdout. Without a terminal, a command that succeeds prints nothing else to stderr.
 func (c *command) requireSuccess() string {
 	c.t.Helper()
-	if actual := c.waitForExit(); actual != 0 || c.stderr.Len() > 0 && !noMatchPattern.Match(c.stderr.Bytes()) {
+	if actual := c.waitForExit(); actual != 0 || c.stderr.Len() > 0 && !c.hasExplainedEmptyResult() {
 		c.t.Fatalf("%q: exit code = %d, stderr = %q; expected success", c.Args[1:], actual, &c.stderr)
 	}
 	return c.stdout.String()
