@@ -345,17 +345,38 @@ func TestSealIsFinalAfterTheNewestPackLosesItsFirstBlock(t *testing.T) {
 	})
 }
 
+// damageOnlyPackAtALostBlob destroys a byte of blob 1 in every copy, and the start of that block in the pack that only a has.
+func (s *script) damageOnlyPackAtALostBlob() sharedBatch {
+	s.addArchiveDisks(testPackBytes, s.a)
+	shared := s.appendSharedBatch()
+	// The block of a's pack also has the end of the previous blob.
+	for _, m := range s.machines {
+		m.overwritePayload(formatMarker(1), 0, "!")
+	}
+	path, offset := s.a.findPayload(formatMarker(1)[1:])
+	s.a.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes, make([]byte, 8))
+	return shared
+}
+
+// The pack stays in the interleavings in which both blobs share a batch.
+func (s *script) declareLossInOneBlockOfAPack() {
+	shared := s.damageOnlyPackAtALostBlob()
+	s.declareCommonLosses(shared.epoch, false)
+	expectEqual(s, "a holds the previous blob", s.a.holdsPayload(shared.payloads[0]), true)
+	s.rebuildCatalogs()
+	s.waitUntilComplete(s.a)
+	s.expectReadableExcept(shared, 1)
+}
+
+func TestBlobBeforeALostOneIsReadableAfterDamageToTheirBlock(t *testing.T) {
+	t.Parallel()
+	runScript(t, (*script).declareLossInOneBlockOfAPack)
+}
+
 func TestPackIsCompletedFromSegmentsThatLackOneBatch(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		s.addArchiveDisks(testPackBytes, s.a)
-		shared := s.appendSharedBatch()
-		// The block of a's pack also has the end of the previous blob, which is in another batch.
-		for _, m := range s.machines {
-			m.overwritePayload(formatMarker(1), 0, "!")
-		}
-		path, offset := s.a.findPayload(formatMarker(1)[1:])
-		s.a.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes, make([]byte, 8))
+		shared := s.damageOnlyPackAtALostBlob()
 		// In some interleavings both blobs share a batch. The last blob never does.
 		s.a.corruptPayload(formatMarker(len(shared.payloads) - 1))
 		s.declareCommonLosses(shared.epoch, false)

@@ -116,18 +116,19 @@ func (s *script) replaceDisk(m *machine, number int) {
 	s.waitUntilComplete(m)
 }
 
+func (s *script) sumRepairedBytes() (sizeBytes uint64) {
+	for _, m := range s.machines {
+		sizeBytes += m.getStatus().Counters.RepairedBytes
+	}
+	return sizeBytes
+}
+
 func (s *script) expectNoFurtherRepair() {
 	s.Helper()
-	sumRepairedBytes := func() (sizeBytes uint64) {
-		for _, m := range s.machines {
-			sizeBytes += m.getStatus().Counters.RepairedBytes
-		}
-		return sizeBytes
-	}
 	s.sleep(5 * time.Second)
-	expected := sumRepairedBytes()
+	expected := s.sumRepairedBytes()
 	s.sleep(5 * time.Second)
-	expectEqual(s, "repaired_bytes", sumRepairedBytes(), expected)
+	expectEqual(s, "repaired_bytes", s.sumRepairedBytes(), expected)
 }
 
 func (s *script) expectReadableExcept(shared sharedBatch, lostNumbers ...int) {
