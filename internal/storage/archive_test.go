@@ -451,7 +451,7 @@ func TestPackThatTheCatalogDoesNotNameCountsAsACopy(t *testing.T) {
 		m.sealLog()
 		waitForBackgroundTasks()
 		m.kill()
-		m.disks.Restore("/data/disk0", unarchived)
+		m.disks.RestoreDevice("/data/disk0", unarchived)
 		first := m.log.batches[0]
 		m.disks.FlipBit(m.findFiles(`disk0/.*\.log$`)[0], 100)
 		m.machine.start()

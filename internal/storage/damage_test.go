@@ -257,7 +257,7 @@ func TestRecoveryFindsBatchesThatAFailedWriteStored(t *testing.T) {
 		m.clearFault()
 		waitForBackgroundTasks()
 		m.kill()
-		m.disks.Restore("/", m.disks.Snapshot("/")) // The device has the bytes despite the error.
+		m.disks.RestoreDevice("/", m.disks.Snapshot("/")) // The device has the bytes despite the error.
 		m.start()
 		if actual := m.State(log.id).Indexed; !actual.Contains(rangeset.Range{End: log.length()}) {
 			m.t.Errorf("indexed ranges = %v, expected all %d bytes", actual, log.length())

@@ -58,8 +58,8 @@ func TestExchangedMountPointsAndADamagedIdentityAreTolerated(t *testing.T) {
 		expected, _ := m.startWithLog()
 		m.kill()
 		first, second := m.disks.Snapshot("/data/disk0"), m.disks.Snapshot("/data/disk1")
-		m.disks.Restore("/data/disk0", second)
-		m.disks.Restore("/data/disk1", first)
+		m.disks.RestoreDevice("/data/disk0", second)
+		m.disks.RestoreDevice("/data/disk1", first)
 		for _, name := range []string{"identity", "identity.copy"} {
 			m.disks.FlipBit("/data/disk0/"+name, 30)
 			m.restart()
@@ -71,7 +71,9 @@ func TestExchangedMountPointsAndADamagedIdentityAreTolerated(t *testing.T) {
 
 func TestMissingDiskCostsOnlyItsOwnSegments(t *testing.T) {
 	resolutions := map[string]func(m *machine, path string, snapshot memoryfilesystem.Snapshot){
-		"returns":   func(m *machine, path string, snapshot memoryfilesystem.Snapshot) { m.disks.Restore(path, snapshot) },
+		"returns": func(m *machine, path string, snapshot memoryfilesystem.Snapshot) {
+			m.disks.RestoreDevice(path, snapshot)
+		},
 		"formatted": func(m *machine, _ string, _ memoryfilesystem.Snapshot) { m.config.FormatEmpty = true },
 		"declared lost": func(m *machine, _ string, _ memoryfilesystem.Snapshot) {
 			disks := m.Health().Disks

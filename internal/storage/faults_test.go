@@ -118,6 +118,8 @@ type faultRun struct {
 	latestSegment string
 	// backup is an earlier state of the disks, or nil.
 	backup *memoryfilesystem.FileSystem
+	// restoresCopies makes an old disk a copy of its files, whose stamps reveal it. Otherwise it is an image of the device.
+	restoresCopies bool
 }
 
 // trackedLog is what the test knows about the device's content of one log.
@@ -134,7 +136,7 @@ func runFaults(seed uint64) error { return newFaultRun(seed).run() }
 
 func newFaultRun(seed uint64) *faultRun {
 	r := &faultRun{
-		Scheduler: scheduler.New(seed), disks: memoryfilesystem.New(), expected: newModel(seed),
+		Scheduler: scheduler.New(seed), disks: memoryfilesystem.New(), expected: newModel(seed), restoresCopies: seed%5 == 0,
 		logger: slog.New(slog.DiscardHandler), finalLengths: map[cluster.EpochID]uint64{},
 	}
 	if *seedCount == 1 {
@@ -320,13 +322,17 @@ func (r *faultRun) toggleHang() {
 func (r *faultRun) toggleBackup() {
 	if r.backup == nil {
 		r.backup = memoryfilesystem.New()
-		r.backup.Restore("/", r.disks.Snapshot("/"))
+		r.backup.RestoreDevice("/", r.disks.Snapshot("/"))
 		return
 	}
 	directory := draw(r, r.directories...)
 	r.crash()
 	r.logger.Info("FAULT old disk", "path", directory)
-	r.disks.Restore(directory, r.backup.Snapshot(directory))
+	restore := r.disks.RestoreDevice
+	if r.restoresCopies {
+		restore = r.disks.Restore
+	}
+	restore(directory, r.backup.Snapshot(directory))
 	r.backup = nil
 	for _, log := range r.logs {
 		log.damageCount, log.protected = log.damageCount+1, log.protected.Intersect(r.scanDevice(log))

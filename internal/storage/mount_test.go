@@ -27,7 +27,7 @@ const firstDirectory, secondDirectory = "/data/disk0", "/data/disk1"
 func (m *machine) unmount(path string) (mount func()) {
 	snapshot := m.disks.Snapshot(path)
 	m.disks.Delete(path)
-	return func() { m.disks.Restore(path, snapshot) }
+	return func() { m.disks.RestoreDevice(path, snapshot) }
 }
 
 func TestMissingDiskIsReopenedAndRecovered(t *testing.T) {
@@ -208,7 +208,7 @@ func TestOtherDiskAtThePathOfARunningOneIsFailedAndNotModified(t *testing.T) {
 				firstID := m.Health().Disks[0].ID
 				other := m.disks.Snapshot(source)
 				mountSource, mountFirst := m.unmount(source), m.unmount(firstDirectory)
-				m.disks.Restore(firstDirectory, other)
+				m.disks.RestoreDevice(firstDirectory, other)
 				expectedFiles, expectedIdentity := m.disks.ListFiles(firstDirectory), m.disks.Content(firstDirectory+"/identity")
 
 				if _, err := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, log.batches[0].Range()); err == nil {

@@ -92,7 +92,7 @@ func TestPackRepairEndsIfItsDiskHangs(t *testing.T) {
 				time.Sleep(11 * time.Second)
 				m.expectArchiveDiskState(protocol.DiskFailed)
 				if len(results) == 0 {
-					m.t.Error("ConfirmLostBlocks is in progress, expected it to have returned")
+					m.t.Error("RepairPack is in progress, expected it to have returned")
 				}
 				release()
 				waitForBackgroundTasks()

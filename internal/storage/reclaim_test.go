@@ -67,7 +67,7 @@ func TestSegmentsReplacedWhileTheirDiskWasMissingAreReclaimed(t *testing.T) {
 			m.CloseSegments(log.id)
 			waitForBackgroundTasks()
 			m.kill()
-			m.disks.Restore(path, snapshot)
+			m.disks.RestoreDevice(path, snapshot)
 			m.start()
 			waitForReclamation()
 			m.checkNoUnusedFiles(log)
@@ -159,7 +159,7 @@ func TestOnlyAnIntactBatchBeyondTheSealKeepsAnUnusedSegment(t *testing.T) {
 			m.sealLog()
 			waitForBackgroundTasks()
 			m.kill()
-			m.disks.Restore(path, leftover)
+			m.disks.RestoreDevice(path, leftover)
 			if !isIntact {
 				m.disks.Overwrite(path, int64(offset), bytes.Repeat([]byte{1}, len(m.disks.Content(path))-offset))
 			}

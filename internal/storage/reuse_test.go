@@ -231,7 +231,7 @@ func TestCatalogedSegmentWhoseTrimmingIsUndoneOffersNoOldContent(t *testing.T) {
 		m.CloseSegments(log.id)
 		waitForBackgroundTasks()
 		m.losePower(nil)
-		m.disks.Restore(path, untrimmed)
+		m.disks.RestoreDevice(path, untrimmed)
 		m.start()
 		if actual := m.disks.Content(path); !bytes.Equal(actual, log.data) {
 			t.Errorf("the recovered segment has %d bytes or other content, expected the %d that were written", len(actual), log.length())

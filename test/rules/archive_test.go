@@ -249,7 +249,7 @@ func TestServerWithoutAWorkingArchiveDiskFetchesNoPackUnlessAllFit(t *testing.T)
 			expectEqual(s, "c has the unarchived blob", s.c.holdsPayload("unarchived"), true)
 			expectEqual(s, "fetched archived bytes", fetches.packBytes > 0 || fetches.batchBytes > numberedPayloadBytes, false)
 
-			s.c.disks.Restore(archiveDirectories[0], archive)
+			s.c.disks.RestoreDevice(archiveDirectories[0], archive)
 			s.waitUntilComplete(s.c)
 		})
 	}

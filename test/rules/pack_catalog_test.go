@@ -34,7 +34,7 @@ func checkUncatalogedPack(t *testing.T, isRefused func(memoryfilesystem.Operatio
 		s.appendNumbered(4, 4)
 		s.archiveEverything()
 		s.c.kill()
-		s.c.disks.Restore(dataDirectory, snapshot)
+		s.c.disks.RestoreDevice(dataDirectory, snapshot)
 		// Once c has all of the pack, its peers supply nothing more.
 		var isReceived, isWritable bool
 		s.c.filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {

@@ -153,7 +153,7 @@ func (s *script) rollBackWithinWindow() {
 	s.appendNumbered(4, 6)
 	s.archiveEverything()
 	s.c.kill()
-	s.c.disks.Restore(dataDirectory, snapshot)
+	s.c.disks.RestoreDevice(dataDirectory, snapshot)
 }
 
 func TestReceivedPackReplacesAPartlyHeldWindow(t *testing.T) {

@@ -24,8 +24,8 @@ func TestR12MemberThatCannotReadItsLastBatchIsNotHeard(t *testing.T) {
 		oldDisksOfA, oldDisksOfB := s.a.disks.Snapshot(dataDirectory), s.b.disks.Snapshot(dataDirectory)
 		receipt := s.sendWrite(s.newAppend("acknowledged")).expectReceipt()
 		s.killAll() // No batch records the watermark of the receipt yet.
-		s.a.disks.Restore(dataDirectory, oldDisksOfA)
-		s.b.disks.Restore(dataDirectory, oldDisksOfB)
+		s.a.disks.RestoreDevice(dataDirectory, oldDisksOfA)
+		s.b.disks.RestoreDevice(dataDirectory, oldDisksOfB)
 		s.c.start()
 		s.sleep(settleDuration)
 		s.c.injectDiskError = failSegmentReads

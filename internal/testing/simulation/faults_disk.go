@@ -203,13 +203,17 @@ func (s *simulation) restoreDirectories(m *machine, directories []string) {
 		return
 	}
 	backup := memoryfilesystem.New()
-	backup.Restore("/", *m.backup)
+	backup.RestoreDevice("/", *m.backup)
 	isRestored := isUnder(directories)
 	restored := slices.DeleteFunc(scanBatches(backup), func(b storedBatch) bool { return !isRestored(b) })
 	if s.admitLoss(m, append(slices.DeleteFunc(scanBatches(m.disks), isRestored), restored...)) {
 		s.recordLoss(m, "old disk", directories)
+		restore := m.disks.RestoreDevice
+		if s.restoresCopies {
+			restore = m.disks.Restore
+		}
 		for _, directory := range directories {
-			m.disks.Restore(directory, backup.Snapshot(directory))
+			restore(directory, backup.Snapshot(directory))
 		}
 		for _, directory := range m.directories {
 			m.recordStaleIdentity(directory)

@@ -48,6 +48,8 @@ type simulation struct {
 	profile  profile
 	trace    io.Writer
 	counters map[string]int
+	// restoresCopies makes an old disk a copy of its files, whose stamps reveal it. Otherwise it is an image of the device.
+	restoresCopies bool
 
 	// control runs the clients and the faults. It is never paused or killed.
 	control  *scheduler.Process
@@ -86,7 +88,7 @@ type clientHost struct {
 func Run(seed uint64, trace io.Writer) Result { return runWithProfile(seed, trace, drawProfile) }
 
 func runWithProfile(seed uint64, trace io.Writer, createProfile func(*scheduler.Scheduler) profile) Result {
-	s := &simulation{Scheduler: scheduler.New(seed), trace: trace, counters: map[string]int{}}
+	s := &simulation{Scheduler: scheduler.New(seed), trace: trace, counters: map[string]int{}, restoresCopies: seed%4 == 3}
 	s.profile = createProfile(s.Scheduler)
 	s.tracef("profile %+v", s.profile)
 	s.control = s.NewProcess("control")
