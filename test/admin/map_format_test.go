@@ -1,0 +1,36 @@
+//go:build linux
+
+package admin_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+// A server of 2f5e6884 that gets the change ignores the new field, and refuses only that minimum_format.
+func TestChangeWithANewFieldStatesItsFormat(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	for _, testCase := range []struct {
+		mirror   *cluster.Mirror
+		expected int
+	}{{nil, 0}, {&cluster.Mirror{Generation: 1}, cluster.MirrorFormat}} {
+		next := c.FetchClusterMap().Next()
+		next.Mirror = testCase.mirror
+		testutil.RequireNoError(t, c.Client.ChangeClusterMap(t.Context(), next))
+		var committed *cluster.Map
+		c.WaitUntil(func() (err error) {
+			if committed, err = c.NewClient(c.Directory.AdminTokenFile()).ClusterMap(t.Context()); err == nil && committed.Version < next.Version {
+				return fmt.Errorf("map version = %d, expected %d", committed.Version, next.Version)
+			}
+			return err
+		})
+		if committed.MinimumFormat != testCase.expected {
+			t.Errorf("mirror=%v: minimum_format = %d, expected %d", testCase.mirror, committed.MinimumFormat, testCase.expected)
+		}
+	}
+}
