@@ -162,6 +162,7 @@ func TestWaiverCoversOnlyTheUnknownNamesOfItsLoss(t *testing.T) {
 		{name: "ended waiver", local: gap, peer: gap, waiver: cluster.Waiver{UnidentifiedLoss: gapWaiver.UnidentifiedLoss, IsEnded: true}, expectedNameError: protocol.DataLost, expectedByteError: protocol.DataLost},
 		{name: "row of a lost run", local: fakeServer{hasLostRun: true}, peer: gap, waiver: gapWaiver, expectedNameError: protocol.Unavailable, expectedByteError: protocol.Unavailable},
 		{name: "known record", local: newPartial(&digest, true), peer: down, waiver: packWaiver, expectedCount: 1},
+		{name: "no record before the digest", local: newPartial(nil, false), peer: gap, waiver: packWaiver, expectedNameError: protocol.Unavailable, expectedByteError: protocol.Unavailable},
 		{name: "record before the digest", local: newPartial(nil, true), peer: down, waiver: packWaiver, expectedNameError: protocol.Unavailable, expectedCount: 1},
 		{name: "restored record", local: fakeServer{hasEntry: true}, peer: down, waiver: gapWaiver, expectedNameError: protocol.Unavailable, expectedCount: 1},
 	} {
