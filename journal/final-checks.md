@@ -36,4 +36,4 @@ These ran on 8673fc72, beside the full CI.
 - The first SIGTERM does not end a `put` or `get` that waits for a FIFO.
 - `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)). Since fixed: [boundary-1](bugs/boundary-1.md).
 - Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries. Since fixed: [pinned-substitute](bugs/pinned-substitute.md).
-- After a fork of the registry, the simulation stops checking R11 on that chain.
+- After a fork of the registry, the simulation stops checking R11 on that chain. Since fixed: [fork-1](bugs/fork-1.md).

@@ -84,3 +84,37 @@ Other models read each changed test. They judged the replacements of [ci-6](bugs
 | The case "no intact peer" of `verify` | It expects `unavailable` if the chain lists no loss ([probation-2](bugs/probation-2.md)). New cases cover real losses |
 
 The test of [link-2](bugs/link-2.md) was removed with its fix. `TestFailedStoreOfAMapAndItsListIsRetried` covers only the failure of both writes.
+
+## After 2f5e6884
+
+A model that wrote none of these changes read the difference of every test, checker, script and mutant that existed at 2f5e6884. Verdicts are from reading, unless a run is stated.
+No seed was removed, and no scenario's load, duration or numeric target changed. These were weaker, and are restored:
+
+| Test | What had happened |
+| --- | --- |
+| Five tests in internal/storage and test/admin | New test files had replaced theirs. core-5, input-4, storage-10, local-1, registry-2 and runbook-1 name them. All five still pass |
+| Old and remounted disks, in the simulation, `TestCombinedFaults` and the scripts of R4, R12 and R17 | `Restore` had become a copy, which its [stamps](stamps.md) reveal, so no test rolled a server back unnoticed. The scripts use an image of the device again, as do 3 of 4 seeds of the simulation and 4 of 5 of `TestCombinedFaults` |
+| `TestPackIsCompletedFromSegmentsThatLackOneBatch` | It got more damage after it had failed. The original damage shows a bug that 2f5e6884 has too ([unpack-2](bugs/unpack-2.md)), and has its own tests now |
+| `requireSuccess` in test/cli | It accepted the warning of an empty result beside any output |
+| The lookup in a waived pack without its digest | The case without a record had been dropped |
+| The mutant "A retry does not wait for its first attempt" | It no longer applied |
+
+These are weaker, with a reason:
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| Four subtests of `sync`: several markers, another literal marker, a later wildcard marker, and the state of a finished run | Their second tree contained the whole first run, and was refused by its marker's time. It now counts as that run with late files | [A run is its content](run-identity.md). Every tree that lacks or changes a listed file is still refused, with the same four kinds of marker option |
+| `sync`, another run during the last pass | It no longer notices a concurrent `put -r` of an equal marker | Times do not count, and `put -r` writes anywhere |
+| The lookup of a waived gap whose record a peer has | It returned the record. Now the name is absent, with the flag, until an epoch has ended the waiver, and no server returns it before | [Rule 4 of waivers](waivers.md) |
+| Simulation, after the waiver of an epoch | A write or a query of a size may get a flagged `data_lost`. A read that gets it must still qualify as `unwritten` | No waiver applies to byte ranges |
+| The history's `Cat` and `ListChunks` | They accept a flagged result, so they would not notice a flag without a waiver | The checker still finds any omitted blob, and the independent check uses the default |
+| Old logs with a header that is lost in every copy | The next 10 MiB are `data_lost`, where they were readable | [storage-6](bugs/storage-6.md) |
+| `TestAppendMovesAndReturns` | The second connection must be closed after 40 s, not 10 | Closing it early caused the reconnections after a fault. The short timeout has its own test |
+| The intact registry node beside two damaged ones | It must preserve its database, not serve it | [quorum-8](bugs/quorum-8.md). The old test was expected to fail |
+
+The other changes are as strict or stricter. They follow a signature, expect `data_lost` where a waiver gave `not_found` or `unwritten`, or left with their mechanism:
+the scopes and versions of waivers, the reservations of `sync`, fsspec's streams and mmap cache, and the code for releases before 2f5e6884, which are now refused.
+So the files of scope-1, scope-3, waiver-3, migrate-5, partial-2, quorum-6, reply-5, runbook-8 and upgrade-12 name tests that no longer exist.
+
+Each fixed bug that lost data, answered wrongly or leaked has a file in [bugs/](bugs/) and a test. K8, K17, K19 and upload-7 are limits in the manual, and only K8 keeps its script.
+The test of [catalog-2](bugs/catalog-2.md) cannot fail without its fix until Pebble has a newer format. The reviewer ran 38 mutants, 7 of them new, which undo a fix or had been edited. All were killed.

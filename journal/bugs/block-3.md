@@ -5,7 +5,7 @@
 - **Cause:** The declared range is the whole pack, and a lookup skipped every locally damaged run in a waived range. A catalog rebuild had the same mistake: the waiver covered any partial pack.
 - **Fix:** A salvage compares the pack with the copy of every server, and records the blocks that stay invalid in the pack's catalog row. Only runs in those blocks are skipped,
   and a partial pack proves absence only with that record. Other damage is answered by a peer or with `unavailable`, and starts a repair.
-- **Test:** `TestWaiverDoesNotCoverDamageOnOneServer`, `TestNewDamageInAWaivedPackIsRepaired`, `TestLostBlocksOutlastARestartWhileAServerIsDown`.
+- **Test:** `TestWaiverDoesNotCoverDamageOnOneServer`, `TestNewDamageInAWaivedPackIsRepaired`, `TestRowDigestOutlastsARestartWhileAServerIsDown`.
 - **Cost:** One more read of a declared pack. A new flag and field in its catalog row. After a rebuild of the catalog or a transfer, a partial pack proves absence only once every server has answered.
 - **Failed attempts:** None.
 

@@ -4,7 +4,7 @@
 - **How it showed:** The first block of a pack was damaged on every server. Its blob read `unavailable`, and `verify` did not name it.
 - **Cause:** A lookup did not tell a damaged run from an unreadable one, and the list of losses used only batches and index files.
 - **Fix:** A server reports a run that is damaged in its only file. If all report the same run, the answer is `data_lost`. `verify` names the affected ranges from the pack's rows. After a waiver, the objects and keys of that run count as absent, so listings work.
-- **Test:** `TestBlobThatIsLostWithItsIndexIsNamed`, `TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver`. Two cases of `TestBlockThatIsLostEverywhereCostsNothingElse` now expect `data_lost`.
+- **Test:** `TestBlobThatIsLostWithItsIndexIsNamed`, `TestObjectThatIsLostWithItsIndexIsNeverAbsent`. Two cases of `TestBlockThatIsLostEverywhereCostsNothingElse` now expect `data_lost`.
 - **Cost:** Such a lookup lists the log's directories.
 - **Failed attempts:** None.
 - **Remaining:** The intact bytes of that run are readable by range, but a listing of its chunks answers `data_lost`. `TestChunksOfAReadableRunWithALostIndexAreListed` with `-open-bugs` shows that.
