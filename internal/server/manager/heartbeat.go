@@ -190,6 +190,13 @@ func (m *Manager) sendHeartbeat(peer *topology.Peer, response *protocol.Heartbea
 	return min(m.Runtime.Now().Sub(start).Abs(), membership.MaximumRoundTrip), err
 }
 
+// hasRestartedUnnoticed reports whether response is from a new process of peer, although no heartbeat has failed.
+// Another call has then received the reset of the control connection.
+func hasRestartedUnnoticed(peer *topology.Peer, response *protocol.Heartbeat) bool {
+	previous := peer.LastHeartbeat()
+	return !peer.IsSilent() && previous.Name != "" && previous.Incarnation != response.Incarnation
+}
+
 func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
 	response := &protocol.Heartbeat{}
 	roundTrip, err := m.sendHeartbeat(peer, response)
@@ -202,8 +209,9 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 	if err == nil {
 		err = verifier.verifyIfChanged(response.CertificateID, roundTrip)
 	}
-	if err != nil {
-		// If the peer's machine restarted, the idle connections are broken too, and would fail their next call.
+	if err != nil || hasRestartedUnnoticed(peer, response) {
+		// If the peer's machine restarted, its other connections are broken too. A call that awaits
+		// its response would last until its timeout, and an idle connection would fail its next call.
 		peer.Disconnect()
 	}
 	if errors.Is(err, transport.ErrTimeout) {
