@@ -97,10 +97,18 @@ func (s *Store) checkExtentFiles(check *diskCheck, e *extent) error {
 	if err := excludeFileFault(view.Segment, err); err != nil {
 		return err
 	}
-	if err != nil || view.Segment.IsPack() && end < view.End {
+	var scanErr error
+	switch {
+	case err == nil && (!view.Segment.IsPack() || end >= view.End):
+		scanErr = s.checkStamp(check, view, end, digestStamp(stamp))
+	case view.Segment.IsPack() && !view.isPack:
+		// A scan has adopted these batches from a damaged pack. They need neither its header nor its summary.
+		scanErr = s.markInvalidBatches(view, view.End)
+	default:
 		s.markDamaged(view, view.Range)
-	} else if err := s.checkStamp(check, view, end, digestStamp(stamp)); err != nil {
-		return err
+	}
+	if scanErr != nil {
+		return scanErr
 	}
 	if view.hasBuilder {
 		return nil

@@ -45,6 +45,12 @@ var _ = registerMutants([]mutant{
 		{"storage/scrub.go", "End: min(next, request.Length)}", "End: next}"},
 	}},
 	{"R14", "Repair uses a connection to a machine that restarted", nameScript("TestRepairDoesNotUseConnectionsToAMachineThatRestarted"), []edit{
-		{"server/manager/heartbeat.go", "their next call.\n\t\tpeer.Disconnect()", "their next call."},
+		{"server/manager/heartbeat.go", "its next call.\n\t\tpeer.Disconnect()", "its next call."},
+	}},
+	{"P5", "A fetch outlasts a restart that fails no heartbeat", nameScript("TestP5PackFetchEndsWhenItsSourceRestartsBetweenTwoHeartbeats"), []edit{
+		{"server/manager/heartbeat.go", " || hasRestartedUnnoticed(peer, response)", ""},
+	}},
+	{"R17", "A lost header marks the intact batches of a scanned pack", nameScript("TestR17IntactBatchesOfAPackWithoutAHeaderStayHeld"), []edit{
+		{"storage/filecheck.go", "scanErr = s.markInvalidBatches(view, view.End)", "s.markDamaged(view, view.Range)"},
 	}},
 })
