@@ -188,7 +188,12 @@ func (s *simulation) mayEndEarly(log cluster.EpochID, end uint64) bool {
 			destroyed = append(destroyed, id.logRange)
 		}
 	}
-	return slices.ContainsFunc(append(s.listSegmentRanges(log), destroyed...), func(unpacked rangeset.Range) bool {
+	// One invalid block of a pack damages other batches too, so a declared range can have intact ones. The archiver
+	// waits for none of them, and a server that is still copying them ends a pack at the first that it lacks.
+	isDeclared := func(r rangeset.Range) bool {
+		return r.Start <= end && end < r.End && slices.ContainsFunc(destroyed, r.Overlaps)
+	}
+	return slices.ContainsFunc(declared, isDeclared) || slices.ContainsFunc(append(s.listSegmentRanges(log), destroyed...), func(unpacked rangeset.Range) bool {
 		isBoundary := end == unpacked.Start || end == unpacked.End && len(s.monitor.packs[packStart{log, end}]) > 0
 		return isBoundary && slices.ContainsFunc(destroyed, unpacked.Overlaps)
 	})

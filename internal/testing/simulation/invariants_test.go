@@ -77,7 +77,7 @@ func TestProjectionsAreCheckedAfterAFork(t *testing.T) {
 	}
 }
 
-func TestPackMayEndEarlyOnlyAtTheBoundaryOfADeclaredLoss(t *testing.T) {
+func TestPackMayEndEarlyOnlyAtADeclaredLoss(t *testing.T) {
 	log := cluster.EpochID{Number: 1}
 	lost := rangeset.Range{Start: 0x4000, End: 0x5000}
 	m := &machine{ledger: newLedger()}
@@ -85,16 +85,26 @@ func TestPackMayEndEarlyOnlyAtTheBoundaryOfADeclaredLoss(t *testing.T) {
 	m.ledger.syncedLengths[formatLogPath("/disk-0", log)+"/0000000000002000-0000000000000001.log"] = 0x4000
 	s := &simulation{monitor: newMonitor(), machines: []*machine{m}, registry: &registryStore{
 		projections: map[cluster.EpochID]*cluster.Projection{log: {}},
-		clusterMap:  &cluster.Map{Chains: []cluster.Chain{{LostRanges: []cluster.LostRange{{Epoch: log.Number, Range: lost}}}}},
+		clusterMap:  &cluster.Map{Chains: make([]cluster.Chain, 1)},
 	}}
 	s.monitor.destroyedBatches = []batchID{{log, lost}}
-	var actual []uint64
-	for end := uint64(0x1000); end <= 0x8000; end += 0x1000 {
-		if s.mayEndEarly(log, end) {
-			actual = append(actual, end)
+	for _, testCase := range []struct {
+		declared rangeset.Range
+		expected []uint64
+	}{
+		{lost, []uint64{0x2000, lost.Start}},
+		{rangeset.Range{Start: 0x3000, End: 0x7000}, []uint64{0x2000, 0x3000, lost.Start, 0x5000, 0x6000}},
+		{rangeset.Range{Start: 0x5000, End: 0x7000}, nil}, // No batch in it was destroyed.
+	} {
+		s.registry.clusterMap.Chains[0].LostRanges = []cluster.LostRange{{Epoch: log.Number, Range: testCase.declared}}
+		var actual []uint64
+		for end := uint64(0x1000); end <= 0x8000; end += 0x1000 {
+			if s.mayEndEarly(log, end) {
+				actual = append(actual, end)
+			}
 		}
-	}
-	if expected := []uint64{0x2000, lost.Start}; !slices.Equal(actual, expected) {
-		t.Errorf("permitted ends = %#x, expected %#x", actual, expected)
+		if !slices.Equal(actual, testCase.expected) {
+			t.Errorf("declared=%v: permitted ends = %#x, expected %#x", testCase.declared, actual, testCase.expected)
+		}
 	}
 }
