@@ -50,9 +50,3 @@ knows when to set `has_unidentified_loss`. The lost end of a log is the same str
   gone while it is partial, or while a leftover file has some of its batches. Keeping those rows would need a file format for them, or a later replacement would end in a refusal of all new names.
 - If one server has a lost range in segments and another in a partial pack, their digests never agree. The command says so, and the server without archive disks must be replaced.
 - After any waiver, `cat` of every prefix needs `--allow-incomplete`, because any prefix may have had a file in the loss.
-
-## Open lead
-
-`TestSeedsWithABlockLostInEveryCopy` failed R17's check of pack boundaries in two seeds outside CI's range, at different commits. In the one that was traced, a pack had lost its header and was declared lost.
-After a rebuild of the catalog it was indexed like a segment, and the archiver packed its intact prefix again. That pack ends at a damaged batch that the check does not excuse.
-No answer was wrong. Whether 2f5e6884 does the same was not tested.

@@ -65,7 +65,6 @@ var openBugs = []bug{
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
 	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
-	{id: "seed-20", unreproduced: "its only seed has another schedule since"},
 	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true},
 
 	// Clients and tools
