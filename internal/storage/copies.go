@@ -86,9 +86,10 @@ func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
 }
 
 // CheckReadable reads r again from every file. It fails if a disk or a byte cannot be read, since that may be intact.
-// It also fails if a Damaged batch in the segment at r.Start is intact.
+// It also fails if a Damaged batch in the segment at r.Start is intact, or if a segment has records of a partial pack there.
 func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 	view, _ := s.viewExtent(log, r.Start) // Without an extent the view is empty.
+	isPartial := view.isPack && s.waitUntil(0, func() bool { return view.extent.isPartial })
 	var intact rangeset.Range
 	err := s.visitCopies(log, r, func(g segment.Segment) error {
 		// r may span many files, so each scan stops at the end of its own.
@@ -97,7 +98,13 @@ func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 			return err
 		}
 		stored := rangeset.Range{Start: r.Start, End: min(r.End, end-end%batch.Alignment+batch.Alignment)}
+		// No lookup reads a segment within a pack's range, so a waiver would make its names absent.
+		isHidden := isPartial && !g.IsPack() && !isRestoreAttempt(view, g, end)
 		return s.scanCopy(g, stored, func(found segment.Span) error {
+			if isHidden && found.IsIntact && len(found.Batch.Entries) > 0 && view.Contains(found.Range) {
+				return fmt.Errorf("batch %v is intact there, but the pack %s hides it and has lost records: restore all segments of range %v, or move these segments away to give them up",
+					found.Range, view.Segment.Path(), view.Range)
+			}
 			if found.IsIntact && g == view.Segment && !view.isPack && view.Contains(found.Range) && s.isDamaged(view, found.Range) {
 				intact = found.Range
 			}
@@ -108,6 +115,12 @@ func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 		return err
 	}
 	return s.checkDamageCleared(view, intact)
+}
+
+// isRestoreAttempt reports whether file, which ends at the log offset end, is from an incomplete replacePack of the pack of view.
+// Such a segment has the pack's range, including the batches that could not be restored.
+func isRestoreAttempt(view extentView, file segment.Segment, end uint64) bool {
+	return !file.IsPack() && file.Start == view.Start && end == view.End && file.Generation() > view.Segment.Generation()
 }
 
 // scanCopy calls visit for each span of g that starts in r. It fails if bytes could not be read.

@@ -214,10 +214,8 @@ func (s *Store) isOnlyCopy(requester diskqueue.Requester, run index.Run) bool {
 		if err != nil || hasOtherCopy || g == view.Segment || end <= batches.Start {
 			return err
 		}
-		// An incomplete replacePack leaves a segment with the pack's range, including the batches that it could not restore.
 		other := segment.Slice{Range: rangeset.Range{Start: g.Start, End: end}, Segment: g, IsReadable: true, Requester: requester}
-		isRestoreAttempt := !g.IsPack() && other.Range == view.Range && g.Generation() > view.Segment.Generation()
-		hasOtherCopy = !isRestoreAttempt || !hasInvalidMetadata(other, damaged)
+		hasOtherCopy = !isRestoreAttempt(view, g, end) || !hasInvalidMetadata(other, damaged)
 		return nil
 	}) == nil && !hasOtherCopy
 }

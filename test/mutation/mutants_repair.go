@@ -53,4 +53,7 @@ var _ = registerMutants([]mutant{
 	{"R17", "A lost header marks the intact batches of a scanned pack", nameScript("TestR17IntactBatchesOfAPackWithoutAHeaderStayHeld"), []edit{
 		{"storage/filecheck.go", "scanErr = s.markInvalidBatches(view, view.End)", "s.markDamaged(view, view.Range)"},
 	}},
+	{"R14", "A loss is listed although a partial pack hides an intact segment", nameScript("TestR14LossIsNotListedWhileAPartialPackHidesAnIntactSegment"), []edit{
+		{"storage/copies.go", "if isHidden && ", "if false && isHidden && "},
+	}},
 })
