@@ -28,3 +28,21 @@ On a dedicated 32-core machine, with one case at a time and 3 alternating runs p
 | --- | --- | --- |
 | `cpu-2s` | Failed 3 of 3; slowest append 5.1 to 13.0 s | Failed 3 of 3; 5.4 to 12.3 s |
 | `disks-2s` | Failed 2 of 3, once only by its drain target; 4.8 to 5.8 s | Passed 3 of 3; 4.6 to 5.6 s |
+
+## After the fix of the recovery storm
+
+[The storm](../recovery-storm.md) was this bug's cause with TLS and thousands of clients. The scenario has 90 clients and no TLS, and has two others.
+
+**Under disk limits, fixed.** The first join delay now includes the head's mean latency, which needs no further wake-up. These are `disks-2s` runs, four at once on 7 shared cores.
+
+| Rule | Runs that broke P5 | Slowest append that started 12 to 14 s after the pause, s | Slowest that started after 4 to 6 s, s |
+| --- | --- | --- | --- |
+| Before | 2 of 5 | 2.0 to 2.3 | 2.6 to 3.6 |
+| Every join delay includes the head's latency | 0 of 4 | 1.0 to 1.8 | 3.5 to 4.5 |
+| **Only the first does** | 0 of 4 | 1.2 to 1.5 | 3.3 to 3.9 |
+
+With every delay shortened, all clients wait at all chains, so the oldest backlog no longer gets the largest share.
+
+**Under a CPU quota, open.** `cpu-2s` broke P5 in all 7 runs, with and without those rules, on a busy machine. No append failed. The slowest took 5.7 to 11.5 s, at a median of about 2 s,
+and the backlog drained at -0.3 to 0.9 of the spare capacity. So both the capacity and the order among clients are at fault.
+Serving the oldest append of all clients first was not built: a flooding client has the oldest, so it conflicts with equal shares.

@@ -19,3 +19,6 @@ measurement, which varies by far more than the remaining 10%. That is the situat
 
 **The race run still omits the test.** Its `neighbors` cases failed in 3 of the 5 runs: once with 1,138 MiB against a limit of 1,024,
 and twice, on 4 shared cores, because no server answered before a timeout.
+
+**The fix of [the recovery storm](../recovery-storm.md) does not close it.** With it, the script's slowest appends took 58.7, 13.3 and 12.8 s. In the first run, during which
+other scenarios shared the core, 2,404 appends failed. 2f5e6884 then took 8.8 and 26.4 s. In all five runs the backlog grew to the end, so the offered load exceeded the capacity.

@@ -1,0 +1,80 @@
+# Waiting clients must not slow a recovery
+
+## Problem
+
+With TLS, 900 clients and servers at 70% of one core, one SIGKILL stopped keyed appends, `put` and listings for 29 s. The clients opened over 20,000 connections,
+the survivors spent their processor on the handshakes, missed each other's heartbeats, and formed one-member epochs. Four things fed that loop.
+
+1. A waiting client polled a random member every 25 to 120 ms, changed the member every 0.5 s, and closed each connection.
+2. Connections to other chains were closed after 0.5 s, or at once after a move for congestion.
+3. A request that was 0.2 s old started that polling at any momentary suspicion, so an overload alone was enough.
+4. A server ran all handshakes at once. Each step of an epoch change waited behind thousands of them.
+
+The first and third are why `bench` opened so many connections at its start. Its closed loop raises the latency from 1 ms to several hundred, before the
+clients' timeouts have adapted. With 9,000 clients it opened 53,000 to 55,000. It now opens 18,500: one for discovery and one to the head.
+
+All runs below used 7 cores of a busy 32-core VM, TLS and tmpfs. The load generator is not in the repository; `scenario storm` is its smaller equivalent.
+"Before" is 2f5e6884. Runs alternated, and every receipt was read back.
+
+## Design
+
+- **A long poll.** A topology request may name an awaited epoch, and the server holds it for up to 2 s. One task answers the held requests in order.
+  An older server ignores the field, and the client then backs off to 1 s. So the field needs no protocol version.
+- **One handshake per client.** The client asks a server that is answering it, or else the second member, which is the next head or tail. It adds another after 1 s, but not while a handshake is pending.
+- **Connections stay for 30 s.** That replaced three other timeouts. The short ones existed for thousands of clients in one process, so a process that is short of descriptors keeps 0.5 s.
+- **Polling starts after 1 s of continuous suspicion**, or 4 s for an append that can move.
+- **Probes of a backlogged head** are up to 3 s apart instead of 1 s.
+- **A queue for handshakes.** Other servers pass it by an ALPN name. A handshake whose client has left is dropped before its key exchange.
+
+## Results
+
+| Case | Before | After |
+| --- | --- | --- |
+| Kill of a head, 3 chains on one core at 70%, 900 clients: longest request, s | 29.2, 27.8, 34.2 | 1.2, 0.8, 1.3 |
+| Its new connections | 23,400, 29,300, 21,800 | 1,900, 1,500, 1,400 |
+| Pause of all for 2 s at 90%, 1,800 clients: offered appends/s | 6,048, 5,858, 8,416 | 12,299, 11,778, 13,104 |
+| Its longest append, s | 13.9, 6.5, over 19 (74,000 unfinished) | **6.8**, 4.9, 4.5 |
+| Kill of a head, 7,500 appends/s, a core for the next head, 450 clients: gap, ms | 602, 444, 429 | 184, **206**, **216** |
+| The same with 4,500 clients: gap, ms | 3,826, 3,689, 2,727 | 362, 289, 418 |
+| Its longest append, s | 8.8, 9.2, 7.3 | 2.2, 2.7, 2.5 |
+
+Bold figures miss the targets of 5 s and 0.2 s. Each version was offered a share of its own closed-loop capacity, which the reconnections had lowered too.
+In the first second after the pause, the heads read the backlog and acknowledge little. From the third second until the backlog was gone, goodput exceeded that capacity.
+The last row is at its limit: 4,500 handshakes at 0.5 ms take one core 2.2 s.
+
+## Each change by itself
+
+The pause, at 9,180 appends/s for every variant:
+
+| Servers | Clients | Longest append, s | New connections |
+| --- | --- | --- | --- |
+| Before | Before | over 13.8 (44,000 unfinished), 12.0 | 10,500, 6,400 |
+| After | Before | 4.3, 7.1, 4.2 | 680, 3,450, 640 |
+| Before | Before, but connections stay for 30 s | 6.0, 7.6, 5.9 | 1,500, 2,400, 1,800 |
+| Before | After | 3.8, 4.3, 4.0 | 170, 170, 180 |
+
+On a busier machine, with everything else as built, probes at most 1 s apart gave 5.7, 5.9 and 5.4 s, and 3 s apart 5.5, 4.9 and 4.4 s.
+The long poll and the order of servers were not timed alone. In `TestWaitingClientCostsFewConnectionsAndRequests` a kill costs a client one connection and one request.
+
+The queue, for the kill with new clients, in two runs each on the busier machine:
+
+| Handshakes | 450 clients: gap, ms | 4,500 clients: gap, ms | Their longest append, s |
+| --- | --- | --- | --- |
+| All at once | 380, 449 | 2,629, 3,442 | 3.7, 6.4 |
+| One at a time | 337, 434 | 1,094, 2,185 | 3.1, 5.6 |
+| The same, with a rest of 1 ms after 2 ms | 360, 410 | 930, 521 | 4.8, 4.8 |
+| **After 1 ms** | 220, 218 | 431, 691 | 5.1, 5.0 |
+
+## Wrong guesses
+
+- **A semaphore would be enough.** Go runs a woken goroutine next, so each handshake passed the processor to its successor, and the network was polled only every 10 ms. The rest ends that chain. It does not shorten the last client's wait.
+- **Resumption would help.** TLS 1.3 in Go repeats the key exchange, which is most of the cost. In a microbenchmark a server's handshake took 563, 451 and 537 µs, and a resumed one 504, 439 and 462 µs.
+  A client also has no ticket for the next head, unless keys leave their process. It stays off, so every connection still checks the current certificate.
+- **A cheaper key exchange.** P-256 took 336, 306 and 324 µs. It would give up the post-quantum default for a third of the cost, and was rejected.
+- **Asking the next server after a fixed second** doubled the handshakes of 4,500 clients, whose first one was still queued.
+- **The storm was all of [K11](bugs/K11.md) and [K20](bugs/K20.md).** Both remain.
+
+## Costs
+
+A client whose server is silent and was removed long ago waits 1 s instead of 0.2 s, once. A member that is cut off from its chain delays a waiting client by 1 s, and one that drops
+connection attempts by 3 s. HTTP and S3 have no queue for handshakes.
