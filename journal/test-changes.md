@@ -107,6 +107,7 @@ These are weaker, with a reason:
 | `sync`, another run during the last pass | It no longer notices a concurrent `put -r` of an equal marker | Times do not count, and `put -r` writes anywhere |
 | The lookup of a waived gap whose record a peer has | It returned the record. Now the name is absent, with the flag, until an epoch has ended the waiver, and no server returns it before | [Rule 4 of waivers](waivers.md) |
 | Simulation, after the waiver of an epoch | A write or a query of a size may get a flagged `data_lost`. A read that gets it must still qualify as `unwritten` | No waiver applies to byte ranges |
+| Simulation, the end of a pack | It may lie anywhere in a declared range that has a destroyed batch | No rule promises equal ends, and 2f5e6884 fails the old check too ([seed-21](bugs/seed-21.md)). The content of every pack is still checked |
 | The history's `Cat` and `ListChunks` | They accept a flagged result, so they would not notice a flag without a waiver | The checker still finds any omitted blob, and the independent check uses the default |
 | Old logs with a header that is lost in every copy | The next 10 MiB are `data_lost`, where they were readable | [storage-6](bugs/storage-6.md) |
 | `TestAppendMovesAndReturns` | The second connection must be closed after 40 s, not 10 | Closing it early caused the reconnections after a fault. The short timeout has its own test |
@@ -117,4 +118,5 @@ the scopes and versions of waivers, the reservations of `sync`, fsspec's streams
 So the files of scope-1, scope-3, waiver-3, migrate-5, partial-2, quorum-6, reply-5, runbook-8 and upgrade-12 name tests that no longer exist.
 
 Each fixed bug that lost data, answered wrongly or leaked has a file in [bugs/](bugs/) and a test. K8, K17, K19 and upload-7 are limits in the manual, and only K8 keeps its script.
-The test of [catalog-2](bugs/catalog-2.md) cannot fail without its fix until Pebble has a newer format. The reviewer ran 38 mutants, 7 of them new, which undo a fix or had been edited. All were killed.
+The test of [catalog-2](bugs/catalog-2.md) cannot fail without its fix until Pebble has a newer format. The reviewer ran 51 mutants, 7 of them new, which undo a fix, had been edited, or name a restored test. All were killed.
+With the images of devices, 1,660 new seeds of the simulation passed, as did 3,000 of each test of combined faults.
