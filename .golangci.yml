@@ -147,5 +147,5 @@ issues:
   max-issues-per-linter: 0
   max-same-issues: 0
 run:
-  build-tags: [exclusive, knownbugs, tools, upgrade]
+  build-tags: [exclusive, knownbugs, long, tools, upgrade]
   allow-parallel-runners: true

@@ -33,7 +33,7 @@ import (
 
 var (
 	firstSeed = flag.Int("seed", 0, "first seed of TestCombinedFaults and TestReplacedSegments")
-	seedCount = flag.Int("seeds", 1000, "number of their seeds; 1 prints a trace of TestCombinedFaults")
+	seedCount = flag.Int("seeds", defaultSeedCount, "number of their seeds; 1 prints a trace of TestCombinedFaults")
 )
 
 // TestCombinedFaults runs concurrent writes, restores and reads on one store under

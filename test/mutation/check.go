@@ -96,7 +96,7 @@ func writeOverlay(directory string, edits []edit) (string, error) {
 // runWithFlags returns the test's output. goFlags go through GOFLAGS, so that they also
 // apply to a binary that the test builds.
 func (t testID) runWithFlags(goFlags ...string) string {
-	command := exec.Command("go", "test", "-v", "-count=1", "-failfast", "-vet=off", "-timeout=3m", "-run=^"+t.name+"$", "./"+t.directory)
+	command := exec.Command("go", "test", "-v", "-count=1", "-failfast", "-vet=off", "-tags=long", "-timeout=3m", "-run=^"+t.name+"$", "./"+t.directory)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOFLAGS="+strings.Join(append(goFlags, os.Getenv("GOFLAGS")), " "))
 	output, err := command.CombinedOutput()
 	if err != nil {

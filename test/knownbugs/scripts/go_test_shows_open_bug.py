@@ -2,7 +2,7 @@
 import os, subprocess, sys
 
 package, test_name = sys.argv[1:]
-command = ["go", "-C", os.environ["CHAINSTORE_SOURCE"], "test", "-count=1", package, "-run", f"^{test_name}$", "-open-bugs"]
+command = ["go", "-C", os.environ["CHAINSTORE_SOURCE"], "test", "-count=1", "-tags=long", package, "-run", f"^{test_name}$", "-open-bugs"]
 result = subprocess.run(command, capture_output=True, text=True)
 violations = [line for line in result.stdout.splitlines() if "open bug: " in line]
 assert violations or result.returncode == 0, result.stdout + result.stderr

@@ -7,7 +7,7 @@ test_name, expected_message = {
     "verify": ("TestConcurrentVerificationsOfAHardDiskEndInTime", "operations have not returned"),
     "append": ("TestBacklogOnHardLogDisksDrainsInTime", "P5: "),
 }[sys.argv[1]]
-command = ["go", "-C", os.environ["CHAINSTORE_SOURCE"], "test", "-count=1", "./internal/testing/simulation", "-run", test_name, "-open-bugs"]
+command = ["go", "-C", os.environ["CHAINSTORE_SOURCE"], "test", "-count=1", "-tags=long", "./internal/testing/simulation", "-run", test_name, "-open-bugs"]
 result = subprocess.run(command, capture_output=True, text=True)
 violations = [line for line in result.stdout.splitlines() if expected_message in line]
 assert violations or result.returncode == 0, result.stdout + result.stderr

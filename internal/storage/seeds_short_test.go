@@ -1,0 +1,5 @@
+//go:build !long
+
+package storage_test
+
+const defaultSeedCount = 50
