@@ -1,4 +1,4 @@
-//go:build linux
+//go:build linux && long
 
 // Package admin_test runs the procedures of docs/runbook.md against real
 // processes under load, and checks the recorded history.

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package cli tests the chainstore binary against clusters of real processes.
 package cli
 

@@ -1,3 +1,5 @@
+//go:build long
+
 package cli
 
 // This file generates run directories in the ways that real instruments write them.

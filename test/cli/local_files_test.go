@@ -1,3 +1,5 @@
+//go:build long
+
 package cli
 
 // This file tests what happens to local files and their writers while a command runs.

@@ -1,3 +1,5 @@
+//go:build long
+
 package cli
 
 // This file tests that a NAME of sync holds one run.

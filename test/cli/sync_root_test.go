@@ -1,3 +1,5 @@
+//go:build long
+
 package cli
 
 // This file moves and replaces the directory of a running command.

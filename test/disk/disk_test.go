@@ -1,4 +1,4 @@
-//go:build linux
+//go:build linux && long
 
 // Package disk tests server processes on full and failing filesystems, on a data
 // directory of an earlier version, and on large ones.

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package http_test tests the HTTP interface of a cluster of real processes.
 package http_test
 

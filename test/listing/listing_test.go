@@ -1,3 +1,5 @@
+//go:build long
+
 // Package listing_test compares the listings of the Go client, the command line and
 // HTTP with a model, for random names.
 package listing_test

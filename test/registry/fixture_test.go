@@ -1,3 +1,5 @@
+//go:build long
+
 // Package registry_test runs real registry and server processes through registry failures.
 package registry_test
 

@@ -1,3 +1,5 @@
+//go:build long
+
 package s3_test
 
 // This file imitates the defaults of particular S3 clients.

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package s3_test checks the S3 interface of clusters of real processes. minio-go signs the requests.
 package s3_test
 

@@ -1,3 +1,5 @@
+//go:build long
+
 package s3_test
 
 import (

@@ -1,4 +1,4 @@
-//go:build linux
+//go:build linux && long
 
 // Package security_test checks what real processes refuse, on every listener.
 package security_test
