@@ -42,11 +42,13 @@ knows when to set `has_unidentified_loss`. The lost end of a log is the same str
   another waiver for no loss, so complete substitutes now make it complete.
 - The first version still dropped the rows of a pack whose file was gone on every server, so its waiver made names absent that the catalogs had just known. Such a pack now gets an empty
   *placeholder* file with substitutes, and needs no waiver. That costs a scan of the catalog per pack, and each `verify` reads the placeholder and looks up its names. Neither was timed.
+- Placeholders covered only whole packs ([trial-11](bugs/trial-11.md)). Now the one function that discards a working catalog first *retains* every name that no file reproduces. Keeping the rows themselves
+  was rejected: their keys name a server's own extents, so the digests would never agree. A retained name only withdraws the waiver from its own lookup, so the rules for gaps decide between `data_lost` and `unavailable`.
+  Placeholders stay, because they need no waiver.
 - `lostBlocks` also told repair which damage was new. A list in memory still does, but no answer depends on it.
 
 ## Limits
 
-- If a segment is gone with its index on every server, declaring it lost rebuilds the catalogs, which drops its rows. Its records are then unidentified. The same holds for a pack that is
-  gone while it is partial, or while a leftover file has some of its batches. Keeping those rows would need a file format for them, or a later replacement would end in a refusal of all new names.
+- A catalog that is deleted or fails retains nothing. Its names survive only in the other servers' catalogs.
 - If one server has a lost range in segments and another in a partial pack, their digests never agree. The command says so, and the server without archive disks must be replaced.
 - After any waiver, `cat` of every prefix needs `--allow-incomplete`, because any prefix may have had a file in the loss.

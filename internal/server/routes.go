@@ -73,6 +73,8 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeReportDamage: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
 		protocol.TypeListRecords:  {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
 		protocol.TypeListPackRows: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.config.Store.ListPackRows)},
+
+		protocol.TypeListRetainedNames: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.config.Store.ListRetainedNames)},
 	}
 }
 

@@ -144,9 +144,8 @@ func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *ind
 	return nil
 }
 
-// fillCatalog fills a new catalog from the index files and the packs while the store runs.
-func (s *Store) fillCatalog(handle *catalog.Handle) error {
-	var extents []*extent
+// listCatalogedExtents returns the extents that are not indexed in RAM.
+func (s *Store) listCatalogedExtents() (extents []*extent) {
 	s.withMutex(func() {
 		for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
 			for _, e := range s.logs[log].extents {
@@ -156,6 +155,12 @@ func (s *Store) fillCatalog(handle *catalog.Handle) error {
 			}
 		}
 	})
+	return extents
+}
+
+// fillCatalog fills a new catalog from the index files and the packs while the store runs.
+func (s *Store) fillCatalog(handle *catalog.Handle) error {
+	extents := s.listCatalogedExtents()
 	recatalog := func(e *extent) error {
 		if s.tasks.IsStopped() {
 			return errClosed

@@ -93,6 +93,8 @@ type LogState struct {
 	Damaged rangeset.Set
 	// PartialPacks are in log order. They are Indexed, but had records which Lookup does not find, so they prove no absence.
 	PartialPacks []PartialPack
+	// RetainedNames were in a catalog, but no index has them.
+	RetainedNames *index.RetainedNames
 	// Ambiguous holds the batches that a scan did not adopt, because they may be payload bytes of an earlier
 	// batch with an invalid header. Only the part that is not Indexed has a meaning. A gap that starts in it awaits AdoptCorrupt.
 	Ambiguous rangeset.Set
@@ -232,7 +234,7 @@ func (s *Store) State(log cluster.EpochID) LogState {
 	defer s.mutex.Unlock()
 	table := s.logs[log]
 	if table == nil {
-		return LogState{}
+		return LogState{RetainedNames: s.getRetainedLogs()[log]}
 	}
 	if table.isDamageStale {
 		var damaged rangeset.Set
@@ -248,6 +250,7 @@ func (s *Store) State(log cluster.EpochID) LogState {
 		table.Damaged = damaged
 		table.isDamageStale = false
 	}
+	table.RetainedNames = s.getRetainedLogs()[log]
 	return table.LogState
 }
 

@@ -68,6 +68,12 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		handle.Suspect(s.newCatalogRead(handle, query, visibleLength))
 		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
+	if query.Kind == protocol.QueryObjects {
+		for _, log := range s.ListRetainedLogs() {
+			state := s.State(log)
+			search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())
+		}
+	}
 	return search.Finish()
 }
 

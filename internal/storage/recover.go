@@ -33,6 +33,7 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 		handle = s.catalog.Create()
 	}
 	s.finalLengths = maps.Clone(finalLengths)
+	s.loadRetainedNames()
 	s.recoverAllDisks(handle)
 	s.withMutex(func() {
 		s.isRecovered = true

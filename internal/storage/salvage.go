@@ -112,7 +112,7 @@ func (r *restorer) salvagePrefix() (next uint64, err error) {
 // DiscardUnrestorableIndexes has the catalog rebuilt if the index of an extent of log is lost together with a
 // batch that no repair supplies. Only that index names the extent's rows, and lookups that follow them
 // fail. A rebuild replaces the extent with the batches that any local file has, and leaves gaps for the others.
-// A pack that can get a placeholder keeps its rows instead.
+// The dropped names and keys are retained. A pack that can get a placeholder keeps its rows instead, and needs no waiver.
 func (s *Store) DiscardUnrestorableIndexes(log cluster.EpochID, committed CommittedLength) {
 	damaged := s.State(log).Damaged
 	var candidates []*extent
@@ -133,8 +133,8 @@ func (s *Store) DiscardUnrestorableIndexes(log cluster.EpochID, committed Commit
 	if position < 0 {
 		return
 	}
-	if handle := s.catalog.AcquireReady(); handle != nil {
-		handle.Fail(fmt.Errorf("the index of range %v of log %v is lost, and so is a batch that is uncommitted or was declared lost", candidates[position].Range, log))
-		handle.Release()
+	cause := fmt.Errorf("the index of range %v of log %v is lost, and so is a batch that is uncommitted or was declared lost", candidates[position].Range, log)
+	if err := s.discardCatalog(cause); err != nil {
+		s.logger.Warn("retaining the names that a rebuild of the catalog would drop failed", "log", log, "error", err)
 	}
 }

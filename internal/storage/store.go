@@ -15,7 +15,7 @@
 //
 // # Lock order
 //
-// A task acquires these in the order given. The first four may be held during I/O, and so may
+// A task acquires these in the order given, after retainedState.lock. The first four may be held during I/O, and so may
 // an entry of Store.trimming, which follows the second.
 //
 //  1. The lock of an extent (lockExtent), or that of metadata.Files.
@@ -122,6 +122,7 @@ type Store struct {
 	mayHaveImitations func(cluster.EpochID) bool
 	// latestDamagedPack is nil, or the pack whose runs were searched last.
 	latestDamagedPack atomic.Pointer[damagedPack]
+	retained          retainedState
 	// hasPacks is set by the first extent that is a pack.
 	hasPacks atomic.Bool
 	// finalLengths and isRecovered are not modified after Recover.

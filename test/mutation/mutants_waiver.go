@@ -46,6 +46,21 @@ var _ = registerMutants([]mutant{
 	{"R8", "A restored record needs no proof that it was not superseded", nameScript("TestR8RestoredServerDoesNotReturnASupersededObject"), []edit{
 		{"server/lookup/superseded.go", "\t\treturn location\n", "\t\treturn nil\n"},
 	}},
+	{"R8", "A rebuild retains no names", nameScript("TestR8HoldsThroughLossesOfSegments"), []edit{
+		{"storage/retained.go", "return keys != nil && !keys[string(key)]", "return keys != nil && false"},
+	}},
+	{"R8", "A waiver applies to a retained name", nameScript("TestR8NamesOfAPartialPackThatIsGoneStayTaken"), []edit{
+		{"server/lookup/gaps.go", "missing.Subtract(state.RetainedNames.Locate(&request.Query))", "missing"},
+	}},
+	{"R8", "A listing omits retained names", nameScript("TestR8NamesOfASegmentThatIsGoneWithItsIndexStayTaken"), []edit{
+		{"storage/read.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
+	}},
+	{"R8", "Servers exchange no retained names", nameScript("TestR8NameThatOnlyOneCatalogKnowsStaysTaken"), []edit{
+		{"server/repair/retained.go", "err = errors.Join(err, a.copyRetainedNamesFrom(peer))", "err = errors.Join(err)"},
+	}},
+	{"R8", "A waiver outlasts its retained names", nameScript("TestR8LossOfTheRetainedNamesCancelsTheirWaiver"), []edit{
+		{"server/waiver/knowledge.go", "return compareDigests(state.RetainedNames.ComputeDigest(loss.Range), loss.RetainedDigest)", "return KnowsSame"},
+	}},
 	{"R8", "Servers exchange no rows", nameScript("TestR8ServersExchangeTheRowsOfAPartialPack"), []edit{
 		{"server/repair/salvagepack.go", "err = errors.Join(err, a.copyRowsFrom(peer, id))", "continue"},
 	}},

@@ -26,7 +26,7 @@ var (
 
 const waiverModelStepCount = 14
 
-// waiverModel damages, restores and waives one pack at random, and checks after each step that a waiver covers only its unknown names.
+// waiverModel damages, restores and waives one log at random, and checks after each step that a waiver covers only its unknown names.
 type waiverModel struct {
 	*script
 	random *rand.Rand
@@ -36,15 +36,29 @@ type waiverModel struct {
 	contents []string
 	// mayBeAbsent is true for an object that no catalog had at the latest waiver, and that none has had since.
 	mayBeAbsent []bool
+	// isKnown is true for an object that a catalog has had since a step last deleted a catalog.
+	isKnown []bool
 }
 
 func TestR8HoldsThroughLossesRestoresAndWaivers(t *testing.T) {
 	t.Parallel()
+	runWaiverModel(t, (*script).archiveObjects)
+}
+
+func TestR8HoldsThroughLossesOfSegments(t *testing.T) {
+	t.Parallel()
+	runWaiverModel(t, (*script).storeNumberedObjects)
+}
+
+func runWaiverModel(t *testing.T, storeObjects func(*script) sharedBatch) {
 	for seed := *firstWaiverSeed; seed < *firstWaiverSeed+*waiverSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runScriptWithSeeds(t, seed, 1, func(s *script) {
-				m := &waiverModel{script: s, random: rand.New(rand.NewPCG(seed, 0)), shared: s.archiveObjects(), mayBeAbsent: make([]bool, 4)}
+				m := &waiverModel{script: s, random: rand.New(rand.NewPCG(seed, 0)), shared: storeObjects(s), mayBeAbsent: make([]bool, 4), isKnown: make([]bool, 4)}
+				for number := range m.isKnown {
+					m.isKnown[number] = true
+				}
 				m.backup = s.a.backUpLog(m.shared.epoch)
 				for number := range m.mayBeAbsent {
 					m.contents = append(m.contents, formatManifest(number))
@@ -86,17 +100,20 @@ func (m *waiverModel) runRandomStep() {
 			}
 			if deletesCatalog {
 				server.deleteCatalog()
+				clear(m.isKnown)
 			}
 		})
 	case 4:
 		m.Logf("delete the catalog of %v", selected)
 		m.restartWith(selected, (*machine).deleteCatalog)
+		clear(m.isKnown)
 	case 5:
 		m.Logf("delete the log of %v", selected)
 		m.restartWith(selected, func(server *machine) { server.deleteLog(m.shared.epoch) })
 	case 6:
 		m.Logf("restore the backup")
 		m.restoreLog(m.a, m.shared.epoch, m.backup)
+		clear(m.isKnown)
 	default:
 		m.Logf("declare and waive")
 		m.declareAndWaive()
@@ -129,7 +146,7 @@ func (m *waiverModel) declareAndWaive() {
 	})
 	m.waiveLosses()
 	for number := range m.contents {
-		m.mayBeAbsent[number] = !m.isInAnyCatalog(number)
+		m.mayBeAbsent[number] = !m.isKnown[number] && !m.isInAnyCatalog(number)
 	}
 	// Whatever was lost, the chain takes new names again.
 	m.sendObjectWrite(fmt.Sprint("new-", m.random.Uint64()), "content").expectReceipt()
@@ -161,7 +178,8 @@ func (m *waiverModel) checkBlobs() {
 
 func (m *waiverModel) checkObject(number int) {
 	name := fmt.Sprint("object-", number)
-	m.mayBeAbsent[number] = m.mayBeAbsent[number] && !m.isInAnyCatalog(number)
+	m.isKnown[number] = m.isKnown[number] || m.isInAnyCatalog(number)
+	m.mayBeAbsent[number] = m.mayBeAbsent[number] && !m.isKnown[number]
 	body, err := m.sendObjectRead(name).waitForResponse()
 	switch {
 	case errors.Is(err, protocol.NotFound):

@@ -263,8 +263,12 @@ func TestR8WaiverOfAnEarlierReleaseMustBeRepeated(t *testing.T) {
 }
 
 // archiveObjects stores a pack that ends with the runs of "object-0" to "object-3", each in blocks of its own.
-func (s *script) archiveObjects() (shared sharedBatch) {
+func (s *script) archiveObjects() sharedBatch {
 	s.addArchiveDisks(testPackBytes, s.machines...)
+	return s.storeNumberedObjects()
+}
+
+func (s *script) storeNumberedObjects() (shared sharedBatch) {
 	for number := range 4 {
 		s.sendObjectWrite(fmt.Sprint("object-", number), formatManifest(number)).expectReceipt()
 	}

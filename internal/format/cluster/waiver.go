@@ -20,11 +20,18 @@ type RowDigest struct {
 }
 
 // UnidentifiedLoss is a range of a log that had records whose names and keys no index has. It is a gap, a
-// partial pack, or the lost end of a log. The unknown records are those of Range that Digest does not cover.
+// partial pack, or the lost end of a log. The unknown records are those of Range that neither digest covers.
 type UnidentifiedLoss struct {
 	Epoch  uint64         `json:"epoch"`
 	Range  rangeset.Range `json:"range"`
 	Digest RowDigest      `json:"digest,omitzero"`
+	// RetainedDigest covers the names, keys and request IDs whose rows a rebuild of a catalog has dropped.
+	RetainedDigest RowDigest `json:"retained_digest,omitzero"`
+}
+
+// CountKnownNames returns the number of names and keys to which a waiver of l does not apply.
+func (l UnidentifiedLoss) CountKnownNames() uint64 {
+	return l.Digest.RowCount + l.RetainedDigest.RowCount
 }
 
 func (l UnidentifiedLoss) String() string {

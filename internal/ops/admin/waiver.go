@@ -73,7 +73,7 @@ func (s *Session) WaiveLosses(ctx context.Context, plan *Plan, chainID uint32, t
 	}
 	for _, loss := range requested {
 		effects = append(effects, fmt.Sprintf("%v of chain %d is waived, except for its %d known names and keys: its other names and keys count as absent, and can be written again",
-			loss, chainID, loss.Digest.RowCount))
+			loss, chainID, loss.CountKnownNames()))
 	}
 	return effects, nil
 }

@@ -25,7 +25,9 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 		log := history.FindID(number)
 		state := f.Store.State(log)
 		missing := state.ListIdentified().Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
-		if applied := missing.Intersect(waiver.ListAppliedRanges(history, number, state)); len(applied) > 0 {
+		// No waiver applies to a name or key that a catalog had.
+		excused := missing.Subtract(state.RetainedNames.Locate(&request.Query))
+		if applied := excused.Intersect(waiver.ListAppliedRanges(history, number, state)); len(applied) > 0 {
 			missing = missing.Subtract(applied)
 			waived = addLogRanges(waived, number, applied)
 		}

@@ -34,6 +34,8 @@ type Store interface {
 	LogWriter
 	PackStore
 	DiskScrubber
+	ListRetainedLogs() []cluster.EpochID
+	UpdateRetainedNames(log cluster.EpochID, added []protocol.RetainedName) error
 	LoadSalvageCheckpoint() (number uint64, checkpoint []byte)
 	SaveSalvageCheckpoint(number uint64, checkpoint []byte) error
 }

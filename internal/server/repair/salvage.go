@@ -86,7 +86,7 @@ func (r *Repairer) ListSalvaged(log cluster.EpochID) rangeset.Set {
 // ReportDamage answers a peer. It does no I/O.
 func (r *Repairer) ReportDamage(log cluster.EpochID) protocol.DamageReport {
 	hasAllDisks := r.hasCheckedAllDisks()
-	report := protocol.DamageReport{Held: r.Held(log), Salvaged: r.ListSalvaged(log)}
+	report := protocol.DamageReport{Held: r.Held(log), Salvaged: r.ListSalvaged(log), RetainedDigest: r.computeRetainedDigest(log)}
 	report.Damaged, report.Version = r.Store.ListDamagedCopies(log)
 	if hasAllDisks {
 		report.Examined = r.findSalvageResult(log).examined
@@ -121,6 +121,7 @@ func (r *Repairer) ListRecords(target protocol.LogRange) (list protocol.RecordLi
 // salvageLogs follows a pass. It examines each log that is still not held or not indexed.
 func (r *Repairer) salvageLogs() {
 	r.loadSalvageResults()
+	r.removeRestoredNames()
 	view := r.Epochs.View()
 	for _, log := range r.FindDeficit(view).incompleteLogs {
 		if r.Runtime.IsStopped() {
@@ -145,6 +146,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 		return
 	}
 	input.local.Damaged, input.local.Version = r.Store.ListDamagedCopies(log)
+	input.local.RetainedDigest = r.computeRetainedDigest(log)
 	input.unrepairedPacks = r.Store.ListUnrepairedPacks(log, input.declared)
 	input.partialPacks = r.Store.State(log).PartialPacks
 	snapshot := r.Topology.Snapshot()
@@ -268,6 +270,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	}
 	a.unpackPacks(a.listExamined(result.examined), mode)
 	a.repairDeclaredPacks()
+	a.err = errors.Join(a.err, a.copyRetainedNames())
 	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
 	if a.err == nil {
 		result.salvaged = a.listProven(result.examined).Subtract(a.listUncopied(result.damaged))

@@ -45,10 +45,17 @@ func CompareKnowledge(state storage.LogState, loss cluster.UnidentifiedLoss) Kno
 	case isGap && slices.ContainsFunc(state.Indexed, loss.Range.Overlaps), state.ListIdentified().Contains(loss.Range):
 		return KnowsMore
 	}
+	if digest != loss.Digest {
+		return compareDigests(digest, loss.Digest)
+	}
+	return compareDigests(state.RetainedNames.ComputeDigest(loss.Range), loss.RetainedDigest)
+}
+
+func compareDigests(own, waived cluster.RowDigest) Knowledge {
 	switch {
-	case digest == loss.Digest:
+	case own == waived:
 		return KnowsSame
-	case digest.RowCount < loss.Digest.RowCount:
+	case own.RowCount < waived.RowCount:
 		return KnowsFewer
 	}
 	return KnowsMore

@@ -64,7 +64,7 @@ func (t *Tracker) listLossesOfLog(history *cluster.History, log cluster.EpochID,
 	everWaived := t.ListEverWaived(log.Number)
 	addLoss := func(r rangeset.Range, digest cluster.RowDigest, isKnown bool) {
 		losses = append(losses, protocol.LossStatus{
-			UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: log.Number, Range: r, Digest: digest},
+			UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: log.Number, Range: r, Digest: digest, RetainedDigest: state.RetainedNames.ComputeDigest(r)},
 			IsSettled:        isKnown && !slices.ContainsFunc(unsalvaged, r.Overlaps), IsWaived: applied.Contains(r), WasWaived: slices.ContainsFunc(everWaived, r.Overlaps),
 		})
 	}
@@ -99,7 +99,7 @@ func (t *Tracker) Waive(request protocol.WaiveRequest) (struct{}, error) {
 	own := t.ListLosses(view.History, t.Topology.Snapshot().Chain)
 	for _, loss := range request.Losses {
 		if !slices.ContainsFunc(own, func(status protocol.LossStatus) bool { return status.IsSettled && status.UnidentifiedLoss == loss }) {
-			return struct{}{}, protocol.Errorf(protocol.Unavailable, "%v is not a salvaged loss with %d known names and keys here", loss, loss.Digest.RowCount)
+			return struct{}{}, protocol.Errorf(protocol.Unavailable, "%v is not a salvaged loss with %d known names and keys here", loss, loss.CountKnownNames())
 		}
 	}
 	t.request.Store(&request)

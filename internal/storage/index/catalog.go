@@ -96,14 +96,26 @@ func (c *catalogSource) visitRows(prefix []byte, isValid bool, move func(Iterato
 }
 
 func (c *catalogSource) seekName(table table, from string) (string, bool) {
+	if !c.check(c.rows.SeekGE(encodeNameBound(table, from))) {
+		return "", false
+	}
+	return decodeName(table, c.rows.Key())
+}
+
+// encodeNameBound returns the lowest key of table whose name is at least from.
+func encodeNameBound(table table, from string) []byte {
 	// A name is followed by a zero byte, so a bound that contains one needs a larger byte.
 	if before, _, hasZero := strings.Cut(from, "\x00"); hasZero {
 		from = before + "\x01"
 	}
-	if !c.check(c.rows.SeekGE(append([]byte{byte(table)}, from...))) || c.rows.Key()[0] != byte(table) {
+	return append([]byte{byte(table)}, from...)
+}
+
+func decodeName(table table, key []byte) (_ string, isInTable bool) {
+	if key[0] != byte(table) {
 		return "", false
 	}
-	name, _, _ := bytes.Cut(c.rows.Key()[1:], []byte{0})
+	name, _, _ := bytes.Cut(key[1:], []byte{0})
 	return string(name), true
 }
 

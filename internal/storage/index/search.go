@@ -153,9 +153,9 @@ func (s *Search) addSource(from source) {
 	case protocol.QueryObject:
 		s.entries = append(s.entries, s.findObjects(from, query.Name)...)
 	case protocol.QueryFiles:
-		s.addNames(from, tableChunks, s.findFileLength)
+		s.addNames(from.seekName, tableChunks, func(name string) []record.Entry { return s.findFileLength(from, name) })
 	case protocol.QueryObjects:
-		s.addNames(from, tableObjects, s.findObjects)
+		s.addNames(from.seekName, tableObjects, func(name string) []record.Entry { return s.findObjects(from, name) })
 	case protocol.QueryRequest:
 		s.addRequests(from)
 	default:
@@ -257,19 +257,19 @@ func (s *Search) findFileLength(from source, name string) []record.Entry {
 
 // addNames lists one page. It seeks past each name and each directory, so its cost
 // does not depend on how many runs or names those have.
-func (s *Search) addNames(from source, table table, find func(source, string) []record.Entry) {
+func (s *Search) addNames(seekName func(table, string) (string, bool), table table, find func(name string) []record.Entry) {
 	// No UTF-8 name contains the byte 0xff.
 	const afterName, afterDirectory = "\x00", "\xff"
 	query := &s.Query
 	isDelimited := query.Delimited && table == tableObjects
 	cursor := max(query.After+afterName, query.Name)
 	for count := 0; count < query.Limit && s.err == nil; {
-		name, exists := from.seekName(table, cursor)
+		name, exists := seekName(table, cursor)
 		if !exists || !strings.HasPrefix(name, query.Name) {
 			return
 		}
 		cursor = name + afterName
-		found := find(from, name)
+		found := find(name)
 		if len(found) == 0 {
 			continue
 		}

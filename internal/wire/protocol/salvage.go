@@ -20,6 +20,22 @@ type DamageReport struct {
 	Salvaged rangeset.Set `json:"salvaged,omitempty"`
 	// PartialPacks has the partial packs whose digest is known.
 	PartialPacks []cluster.UnidentifiedLoss `json:"partial_packs,omitempty"`
+	// RetainedDigest covers all retained names of the log.
+	RetainedDigest cluster.RowDigest `json:"retained_digest,omitzero"`
+}
+
+// RetainedName is an object's name, a key or a request ID that a catalog had, and that no file reproduces.
+type RetainedName struct {
+	// Key is the part of the catalog key that identifies it.
+	Key []byte `json:"key"`
+	// Range is a range of the log that overlaps the batch of its record.
+	Range rangeset.Range `json:"range"`
+}
+
+// RetainedNameRequest asks for a page of the sorted retained names of Log. An empty page is the last.
+type RetainedNameRequest struct {
+	Log        cluster.EpochID `json:"log"`
+	FirstIndex uint64          `json:"first_index"`
 }
 
 // PackRowRequest asks for the catalog rows of a pack, from FirstKey on.

@@ -68,6 +68,8 @@ const (
 	TypeReportDamage Type = 62 // cluster.EpochID, DamageReport
 	TypeListRecords  Type = 63 // LogRange, RecordList
 	TypeListPackRows Type = 64 // PackRowRequest, PackRowPage
+
+	TypeListRetainedNames Type = 66 // RetainedNameRequest, []RetainedName
 )
 
 // TypeFrozen is a request from a later owner of the chain's slots.
