@@ -7,4 +7,4 @@
 - **Fix:** A name or key in a range that was ever waived needs an index of every later log, and the answer of each later owner. A listing keeps the later entry, by the heads' clocks.
 - **Test:** `TestR8RestoredServerDoesNotReturnASupersededObject`, `TestConsultNeedsEveryEarlierOwnerForAnAbsence`, `TestListingKeepsTheLaterEntryOfAName`.
 - **Cost:** Such names and keys are `unavailable` while a later seal is provisional.
-- **Remaining:** From the code: a client whose map predates the handover can send a `put` or a keyed append to the earlier owner, which then compares with the restored record.
+- **Later:** [Writes to the earlier owner](superseded-put.md) had the same fault.

@@ -46,6 +46,12 @@ var _ = registerMutants([]mutant{
 	{"R8", "A restored record needs no proof that it was not superseded", nameScript("TestR8RestoredServerDoesNotReturnASupersededObject"), []edit{
 		{"server/lookup/superseded.go", "\t\treturn location\n", "\t\treturn nil\n"},
 	}},
+	{"R8", "An earlier owner compares with a superseded object", nameScript("TestR8EarlierOwnerDoesNotCompareWithASupersededRecord"), []edit{
+		{"server/head/slots.go", "return h.checkPrecedence(view, query, &objects[0])", "return &objects[0], nil"},
+	}},
+	{"R8", "An earlier owner compares with a superseded key", nameScript("TestR8EarlierOwnerDoesNotCompareWithASupersededRecord"), []edit{
+		{"server/head/slots.go", "return h.checkPrecedence(w.view, query, original)", "return original, nil"},
+	}},
 	{"R8", "A rebuild retains no names", nameScript("TestR8HoldsThroughLossesOfSegments"), []edit{
 		{"storage/retained.go", "return keys != nil && !keys[string(key)]", "return keys != nil && false"},
 	}},

@@ -44,6 +44,9 @@ type Tenure struct {
 	End   EpochID
 }
 
+// IsOpen reports whether t stands for the present owner, whose tenure has no End.
+func (t Tenure) IsOpen() bool { return t.End == EpochID{} }
+
 func (r SlotRange) convert() rangeset.Range {
 	return rangeset.Range{Start: uint64(r.Start), End: uint64(r.End)}
 }

@@ -2,6 +2,7 @@ package handover
 
 import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -13,15 +14,22 @@ import (
 // queriesPerTask lets the cold lookups of a batch overlap, without a task for each cached one.
 const queriesPerTask = 16
 
-// Answer replies to a later owner of this chain's slots. It blocks.
+// Answer replies to another owner of this chain's slots. It blocks.
 func (r *Resolver) Answer(request *transport.Request, frozen *protocol.FrozenRequest) {
 	platform.GrowStack()
 	view := r.Epochs.View()
+	isOpen := frozen.End == cluster.EpochID{}
 	// A restarted server has its history, but no map if the stored one is damaged.
-	if !view.History.Contains(frozen.End) || r.Topology.Snapshot().Chain == nil {
+	if !isOpen && !view.History.Contains(frozen.End) || r.Topology.Snapshot().Chain == nil {
 		r.Epochs.RequestCatchUp()
 		request.Fail(protocol.Errorf(protocol.Unavailable, "%s does not know epoch %v, or has no cluster map", r.Name, frozen.End))
 		return
+	}
+	if isOpen {
+		if err := r.checkOpenTenure(view, frozen.Queries); err != nil {
+			request.Fail(err)
+			return
+		}
 	}
 	answers := make([]protocol.FrozenAnswer, len(frozen.Queries))
 	taskCount := (len(answers) + queriesPerTask - 1) / queriesPerTask

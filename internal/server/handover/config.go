@@ -45,6 +45,7 @@ type Topology interface {
 type Epochs interface {
 	View() *epoch.View
 	RequestCatchUp()
+	Confirm(view *epoch.View) error
 }
 
 // Finder finds records and reads their verified payloads. See lookup.Finder.

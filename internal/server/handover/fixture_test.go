@@ -42,7 +42,9 @@ func (f *fixture) buildConfig() Config {
 
 func (f *fixture) View() *epoch.View { return f.view }
 func (f *fixture) RequestCatchUp()   {}
-func (f *fixture) RefreshMap() error { return nil }
+
+func (f *fixture) Confirm(*epoch.View) error { return nil }
+func (f *fixture) RefreshMap() error         { return nil }
 
 func (f *fixture) FindResult(*epoch.View, lookup.Search) (lookup.Result, error) {
 	return lookup.Result{HasUnidentifiedLoss: f.hasUnidentifiedLoss}, f.findError

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -25,6 +26,7 @@ const (
 type Slots interface {
 	ResolveSlot(view *epoch.View, slot uint32) cluster.SlotRole
 	Consult(tenures []cluster.Tenure, query protocol.FrozenQuery, needsManifest bool) (Finding, error)
+	CheckPrecedence(view *epoch.View, query protocol.FrozenQuery, entry *record.Entry) error
 	ReferTo(chain uint32) error
 	ReferToOwner(role cluster.SlotRole) error
 }
@@ -116,21 +118,24 @@ func (r *Resolver) Consult(tenures []cluster.Tenure, query protocol.FrozenQuery,
 		r.mutex.Unlock()
 		switch {
 		case finding.Outcome == protocol.FrozenFailed:
-			return Finding{}, describeFailure(finding.Chain, finding.Failure)
+			return Finding{}, describeFailure(finding.Tenure, finding.Failure)
 		case finding.Outcome != 0:
 			return finding, nil
 		case isExpired:
-			return Finding{}, describeFailure(finding.Chain, protocol.Errorf(protocol.Unavailable, "no server answered within %v", consultTimeout))
+			return Finding{}, describeFailure(finding.Tenure, protocol.Errorf(protocol.Unavailable, "no server answered within %v", consultTimeout))
 		}
 	}
 }
 
-func describeFailure(chain uint32, failure *protocol.Error) error {
+func describeFailure(tenure cluster.Tenure, failure *protocol.Error) error {
 	code := protocol.Unavailable
 	if failure.Code == protocol.DataLost || failure.Code == protocol.Overloaded {
 		code = failure.Code
 	}
-	return protocol.Errorf(code, "chain %d owned the name or key earlier: %s", chain, failure.Message)
+	if tenure.IsOpen() {
+		return protocol.Errorf(code, "chain %d owns the name or key now: %s", tenure.Chain, failure.Message)
+	}
+	return protocol.Errorf(code, "chain %d owned the name or key earlier: %s", tenure.Chain, failure.Message)
 }
 
 // selectFinding returns the finding that decides c, or one that it waits for.
@@ -163,7 +168,7 @@ func (r *Resolver) submitQuestions(c *consultation, tenures []cluster.Tenure, ne
 	for index, tenure := range tenures {
 		c.findings[index].Tenure = tenure
 		l := r.findLink(tenure)
-		if l.provesAbsence(c.query) {
+		if !tenure.IsOpen() && l.provesAbsence(c.query) {
 			c.findings[index].Outcome = protocol.FrozenAbsent
 			c.progress.Notify()
 			continue

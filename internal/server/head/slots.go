@@ -26,7 +26,7 @@ func (h *Head) findObject(view *epoch.View, name string) (*record.Entry, error) 
 	case err != nil:
 		return nil, err
 	case len(objects) > 0:
-		return &objects[0], nil
+		return h.checkPrecedence(view, query, &objects[0])
 	case !role.IsOwner:
 		return nil, h.Slots.ReferToOwner(role)
 	}
@@ -44,7 +44,8 @@ func (h *Head) findKeyOfSlot(w *Write) (*record.Entry, error) {
 	if !role.HasTenure() {
 		return nil, h.Slots.ReferToOwner(role)
 	}
-	earlier, err := h.Slots.Consult(role.Earlier, protocol.FrozenQuery{Name: w.selectPrefix(), Key: w.Key}, false)
+	query := protocol.FrozenQuery{Name: w.selectPrefix(), Key: w.Key}
+	earlier, err := h.Slots.Consult(role.Earlier, query, false)
 	endEpoch := role.FreezeEpoch
 	switch {
 	case err != nil:
@@ -57,8 +58,10 @@ func (h *Head) findKeyOfSlot(w *Write) (*record.Entry, error) {
 	}
 	original, err := h.findKey(w, endEpoch)
 	switch {
-	case original != nil || err != nil:
-		return original, err
+	case err != nil:
+		return nil, err
+	case original != nil:
+		return h.checkPrecedence(w.view, query, original)
 	case !role.IsOwner:
 		return nil, h.Slots.ReferToOwner(role)
 	case earlier.Outcome == protocol.FrozenSupersedable && earlier.Chain != w.view.Projection.Chain:
@@ -69,6 +72,14 @@ func (h *Head) findKeyOfSlot(w *Write) (*record.Entry, error) {
 		return nil, newForwardError(earlier.Chain, earlier.NextChain)
 	}
 	return nil, nil
+}
+
+// checkPrecedence returns entry, unless a later owner of the slot may have superseded it.
+func (h *Head) checkPrecedence(view *epoch.View, query protocol.FrozenQuery, entry *record.Entry) (*record.Entry, error) {
+	if err := h.Slots.CheckPrecedence(view, query, entry); err != nil {
+		return nil, err
+	}
+	return entry, nil
 }
 
 func (w *Write) selectPrefix() string {

@@ -27,6 +27,10 @@ func (s *fakeSlots) ReferTo(chain uint32) error {
 	return &protocol.Error{Code: protocol.InvalidArgument, SlotChain: &chain}
 }
 
+func (s *fakeSlots) CheckPrecedence(*epoch.View, protocol.FrozenQuery, *record.Entry) error {
+	return nil
+}
+
 func (s *fakeSlots) Consult([]cluster.Tenure, protocol.FrozenQuery, bool) (handover.Finding, error) {
 	return s.finding, s.consultError
 }

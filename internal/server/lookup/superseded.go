@@ -20,7 +20,7 @@ func (f *Finder) findSupersedable(history *cluster.History, search *Search, entr
 	}
 	// Any record of a key that has precedence comes first.
 	location := &entries[0].Location
-	if slices.ContainsFunc(waiver.ListEverWaived(f.Topology.Snapshot().Chain, history, location.Log.Number), location.Batch.Overlaps) {
+	if waiver.MayBeSuperseded(f.Topology.Snapshot().Chain, history, location) {
 		return location
 	}
 	return nil

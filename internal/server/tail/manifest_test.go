@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
@@ -29,6 +30,10 @@ func (s *fakeSlots) ResolveSlot(*epoch.View, uint32) cluster.SlotRole {
 		return cluster.SlotRole{FreezeEpoch: 1}
 	}
 	return cluster.SlotRole{IsOwner: true}
+}
+
+func (s *fakeSlots) CheckPrecedence(*epoch.View, protocol.FrozenQuery, *record.Entry) error {
+	return nil
 }
 
 func (s *fakeSlots) Consult([]cluster.Tenure, protocol.FrozenQuery, bool) (finding handover.Finding, err error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 )
 
@@ -76,6 +77,11 @@ func ListAppliedRanges(history *cluster.History, epochNumber uint64, state stora
 		}
 	}
 	return applied
+}
+
+// MayBeSuperseded reports whether the name or key of the record at location may have been written again. chain may be nil.
+func MayBeSuperseded(chain *cluster.Chain, history *cluster.History, location *record.Location) bool {
+	return slices.ContainsFunc(ListEverWaived(chain, history, location.Log.Number), location.Batch.Overlaps)
 }
 
 // ListEverWaived returns the ranges of the log of epochNumber whose names and keys may have been written again. chain may be nil.

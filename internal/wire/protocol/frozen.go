@@ -36,7 +36,8 @@ func (q FrozenQuery) Slot() uint32 {
 }
 
 // FrozenRequest asks any server of a chain what its logs before the epoch End hold. Those
-// never change, so the request needs no membership and no confirmation.
+// never change, so the request needs no membership and no confirmation. A zero End asks for
+// all logs instead, which only the tail of the slots' owner answers, in a confirmed epoch.
 type FrozenRequest struct {
 	End cluster.EpochID
 	// NeedsManifest asks for the manifest of the only query, which names an object.
