@@ -66,7 +66,7 @@ func TestEveryInterfaceFlagsAWaivedLoss(t *testing.T) {
 	c.restartWithout(append(lostPaths, c.listDiskFiles("catalog-*")...))
 	testutil.WaitUntilTrue(t, "the loss is waived", func() bool {
 		_, stdout, _ := c.runCommand("admin", "declare-lost", "range", "0", "--waive-proof")
-		return strings.Contains(stdout, "is waived, except for its 0 known names and keys")
+		return strings.Contains(stdout, "is waived, except for its 0 known names, keys and request IDs")
 	})
 	c.WaitForRecovery(t)
 

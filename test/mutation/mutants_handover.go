@@ -39,19 +39,19 @@ var _ = registerMutants([]mutant{
 		{"server/handover/coordinator.go", " || m.FindUnpublishedHandover(base.History) != nil", ""},
 	}},
 	{"R19", "A frozen slot takes a new object", headHandoverTest, []edit{
-		{"server/head/slots.go", "return &objects[0], nil\n\tcase !role.IsOwner:", "return &objects[0], nil\n\tcase false:"},
+		{"server/head/slots.go", "&objects[0])\n\tcase !role.IsOwner:", "&objects[0])\n\tcase false:"},
 	}},
 	{"R19", "A frozen slot takes a new key", headHandoverTest, []edit{
-		{"server/head/slots.go", "return original, err\n\tcase !role.IsOwner:", "return original, err\n\tcase false:"},
+		{"server/head/slots.go", "query, original)\n\tcase !role.IsOwner:", "query, original)\n\tcase false:"},
 	}},
 	{"R19", "A frozen slot reports an absence", tailHandoverTest, []edit{
 		{"server/tail/manifest.go", "case !role.IsOwner:", "case false:"},
 	}},
 	{"R19", "The write-once check skips the earlier owners", handoverSeedsTest, []edit{
-		{"server/head/slots.go", "Consult(role.Earlier, query, false)", "Consult(nil, query, false)"},
+		{"server/head/slots.go", "Consult(role.Earlier, query, false)\n\tif", "Consult(nil, query, false)\n\tif"},
 	}},
 	{"R19", "The deduplication check skips the earlier owners", handoverSeedsTest, []edit{
-		{"server/head/slots.go", "Consult(role.Earlier, protocol.FrozenQuery{", "Consult(nil, protocol.FrozenQuery{"},
+		{"server/head/slots.go", "Consult(role.Earlier, query, false)\n\tendEpoch", "Consult(nil, query, false)\n\tendEpoch"},
 	}},
 	{"R19", "A read skips the earlier owners", handoverSeedsTest, []edit{
 		{"server/tail/manifest.go", "Consult(role.Earlier,", "Consult(nil,"},

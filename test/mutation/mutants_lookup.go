@@ -21,9 +21,8 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "err == nil && (len(reservations)", "(len(reservations)"},
 	}},
 	{"R8", "A failed index read is an empty result", testID{"internal/storage", "TestDamagedIndexFailsLookupsUntilItIsRebuilt"}, []edit{
-		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
-	}
-	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
+		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)`, "return nil, nil"},
+		{"storage/read.go", "\treturn search.Finish()\n}", "\tentries, _ := search.Finish()\n\treturn entries, nil\n}"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
 		{"server/head/conflicts.go", `h.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &record.Entry{}, nil"},

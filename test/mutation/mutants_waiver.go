@@ -52,6 +52,9 @@ var _ = registerMutants([]mutant{
 	{"R8", "An earlier owner compares with a superseded key", nameScript("TestR8EarlierOwnerDoesNotCompareWithASupersededRecord"), []edit{
 		{"server/head/slots.go", "return h.checkPrecedence(w.view, query, original)", "return original, nil"},
 	}},
+	{"R8", "Any server answers for the present owner of a slot", nameScript("TestR8EarlierOwnerDoesNotCompareWithASupersededRecord"), []edit{
+		{"server/handover/superseded.go", " || !view.Replica.IsTail()", ""},
+	}},
 	{"R8", "A rebuild retains no names", nameScript("TestR8HoldsThroughLossesOfSegments"), []edit{
 		{"storage/retained.go", "return keys != nil && !keys[string(key)]", "return keys != nil && false"},
 	}},

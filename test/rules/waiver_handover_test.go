@@ -66,7 +66,14 @@ func TestR8EarlierOwnerDoesNotCompareWithASupersededRecord(t *testing.T) {
 		compare("kept", "kept bytes").expectReply()
 		expectEqual(s, "receipt of the kept key", s.sendWrite(s.newKeyedAppend("kept key", "kept blob")).expectReceipt(), keptReceipt)
 
-		// That needs the owner's answer.
+		// That needs the answer of the owner's tail.
+		allLogs := protocol.FrozenRequest{Queries: []protocol.FrozenQuery{{Name: "kept"}}}
+		tail := recipients[0].getStatus().Projection.Tail()
+		for _, m := range slices.Concat(s.machines, recipients) {
+			if m.name != tail.Name {
+				s.send(m, protocol.TypeFrozen, allLogs.Append(nil)).expectError(protocol.Unavailable)
+			}
+		}
 		for _, m := range recipients {
 			m.kill()
 		}

@@ -72,7 +72,7 @@ func (s *Session) WaiveLosses(ctx context.Context, plan *Plan, chainID uint32, t
 		return nil, err
 	}
 	for _, loss := range requested {
-		effects = append(effects, fmt.Sprintf("%v of chain %d is waived, except for its %d known names and keys: its other names and keys count as absent, and can be written again",
+		effects = append(effects, fmt.Sprintf("%v of chain %d is waived, except for its %d known names, keys and request IDs: its other names and keys count as absent, and can be written again",
 			loss, chainID, loss.CountKnownNames()))
 	}
 	return effects, nil

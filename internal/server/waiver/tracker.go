@@ -99,7 +99,7 @@ func (t *Tracker) Waive(request protocol.WaiveRequest) (struct{}, error) {
 	own := t.ListLosses(view.History, t.Topology.Snapshot().Chain)
 	for _, loss := range request.Losses {
 		if !slices.ContainsFunc(own, func(status protocol.LossStatus) bool { return status.IsSettled && status.UnidentifiedLoss == loss }) {
-			return struct{}{}, protocol.Errorf(protocol.Unavailable, "%v is not a salvaged loss with %d known names and keys here", loss, loss.CountKnownNames())
+			return struct{}{}, protocol.Errorf(protocol.Unavailable, "%v is not a salvaged loss with %d known names, keys and request IDs here", loss, loss.CountKnownNames())
 		}
 	}
 	t.request.Store(&request)
