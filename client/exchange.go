@@ -315,6 +315,10 @@ func (e *exchange) suspend() {
 
 // close cancels and abandons the attempt in flight, if any.
 func (e *exchange) close() {
+	// The search for a newer epoch must outlast an operation with a short timeout, or each one would start it over.
+	if o := e.operation; !e.isDone && (e.isWatching || e.suspicion.isSilent) && !e.hasNewerEpoch() && !o.client.runtime.Now().Before(o.deadline) {
+		e.chain.poller.refresh()
+	}
 	e.suspend()
 	e.cancelMemberRead()
 	if !e.isInFlight() {

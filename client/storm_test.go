@@ -159,3 +159,20 @@ func TestProbesOfABackloggedHeadFollowItsQueueAndTheTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestClientWithAShortTimeoutFindsTheEpochAfterASilentHead(t *testing.T) {
+	const timeout, maxAttemptCount = 800 * time.Millisecond, 3
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.warmUp(c)
+		c.timeout = timeout
+		m.chains[0].servers[0].process.SetPaused(true)
+		m.changeEpoch(0, 1, 2)
+		var err error
+		for range maxAttemptCount {
+			if _, err = c.Append(t.Context(), "camera", []byte("frame")); err == nil {
+				return
+			}
+		}
+		t.Errorf("append %d with timeout=%v: %v, expected a receipt", maxAttemptCount, timeout, err)
+	})
+}
