@@ -162,7 +162,7 @@ func TestOnlyAnEmptyDirectorySavesTheRequest(t *testing.T) {
 			f.handlers["a1"] = replyToQueries(time.Millisecond, func(query protocol.FrozenQuery) protocol.FrozenAnswer {
 				return protocol.FrozenAnswer{Outcome: cmp.Or(outcomes[query.Name], protocol.FrozenPresent), Failure: &protocol.Error{}}
 			})
-			resolver, tenures := NewResolver(f.buildConfig()), []cluster.Tenure{{Chain: 1}}
+			resolver, tenures := NewResolver(f.buildConfig()), []cluster.Tenure{{Chain: 1, End: cluster.EpochID{Number: 2}}}
 			resolver.findLink(tenures[0]).directories.Add("lab/late/", directoryPending)
 			var actual Finding
 			for _, query := range []protocol.FrozenQuery{{Name: "lab/new/a"}, {Name: "lab/new/b"}, testCase.query, testCase.query} {
@@ -171,6 +171,13 @@ func TestOnlyAnEmptyDirectorySavesTheRequest(t *testing.T) {
 			}
 			if actual.Outcome != testCase.expected {
 				t.Errorf("finding = %+v, expected outcome %d", actual, testCase.expected)
+			}
+			// The directories of the present owner can still change.
+			for range 3 {
+				if actual, _ = resolver.Consult([]cluster.Tenure{{Chain: 1}}, testCase.query, false); actual.Outcome != protocol.FrozenPresent {
+					t.Errorf("finding of the open tenure = %+v, expected its server's answer", actual)
+				}
+				time.Sleep(time.Second)
 			}
 		})
 	}
