@@ -61,6 +61,9 @@ var _ = registerMutants([]mutant{
 	{"R8", "A waiver applies to a retained name", nameScript("TestR8NamesOfAPartialPackThatIsGoneStayTaken"), []edit{
 		{"server/lookup/gaps.go", "missing.Subtract(state.RetainedNames.Locate(&request.Query))", "missing"},
 	}},
+	{"R8", "A rebuild retains no names of a pack", nameScript("TestR8NamesOfAPackWithLeftoverBatchesStayTaken"), []edit{
+		{"storage/retained.go", "if err == nil && !summary.IsPartial {", "if view.isPack || err == nil && !summary.IsPartial {"},
+	}},
 	{"R8", "A listing omits retained names", nameScript("TestR8NamesOfASegmentThatIsGoneWithItsIndexStayTaken"), []edit{
 		{"storage/read.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
 	}},

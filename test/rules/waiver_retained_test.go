@@ -5,6 +5,7 @@ package rules
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -112,6 +113,28 @@ func TestR8NamesOfAPartialPackThatIsGoneStayTaken(t *testing.T) {
 		s.sendObjectRead("object-2").expectError(protocol.DataLost)
 		s.sendObjectWrite("object-2", "other bytes").expectError(protocol.DataLost)
 		expectEqual(s, "listed object count", len(s.listObjects("object-").Entries), 3)
+	})
+}
+
+func TestR8NamesOfAPackWithLeftoverBatchesStayTaken(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		s.sendObjectWrite("saved", "saved bytes").expectReceipt()
+		s.sleep(settleDuration)
+		leftover := s.b.backUpLog(s.readLatestProjection().Epoch)
+		epoch, _ := s.storeObjectAndKeyInASegment()
+		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+		s.killAll()
+		for _, m := range s.machines {
+			m.deleteLog(epoch)
+			m.writeBackup(leftover)
+		}
+		s.startMembers(s.machines...)
+		s.waitForFinalSeals()
+		s.declareCommonLosses(epoch, true)
+		s.expectObjectAndKeyStayTaken()
+		s.sendObjectRead("saved").expectData("saved bytes")
 	})
 }
 
