@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 
 // A chain is polled after a quarter of the time that a wait has lasted, within these bounds.
 const minMirrorPollInterval, maxMirrorPollInterval = 200 * time.Millisecond, 10 * time.Second
+
+// ErrMirrorIncomplete accompanies ErrDataLost if WaitUntilMirrored has found everything in the mirror
+// except ranges that were declared lost before they were mirrored.
+var ErrMirrorIncomplete = errors.New("the mirror may lack blobs that the cluster can still read")
 
 // mirrorRequest asks a chain's tail for its confirmed position.
 type mirrorRequest struct {
@@ -38,7 +43,7 @@ func (r *mirrorRequest) accept(body *buffer.Buffer) error {
 // WaitUntilMirrored returns once the off-site mirror holds everything that was acknowledged to any client
 // before the call, and its agent has read that back. It waits until the deadline of ctx, or else for
 // Config.Timeout. It fails with ErrInvalidArgument if the cluster has no mirror, and with ErrDataLost
-// if the cluster is behind its mirror.
+// if the cluster is behind its mirror. See also ErrMirrorIncomplete.
 func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 	o := c.startOperation(ctx)
 	m, err := c.ClusterMap(ctx)
@@ -70,7 +75,18 @@ func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 			return err
 		}
 	}
-	return o.runPerChain(0, len(requests), func(o *operation, chainID uint32) error { return o.waitForMirror(chainID, requests[chainID]) })
+	err = o.runPerChain(0, len(requests), func(o *operation, chainID uint32) error { return o.waitForMirror(chainID, requests[chainID]) })
+	if err != nil {
+		return err
+	}
+	// This comes last, since a caller may accept ErrMirrorIncomplete.
+	for chainID, request := range requests {
+		if omission := request.response.Omission; omission.TotalBytes > 0 {
+			return fmt.Errorf("%w: %w", protocol.Errorf(ErrDataLost, "%d bytes of chain %d were declared lost before they were mirrored, first range %v of the log of epoch %d",
+				omission.TotalBytes, chainID, omission.FirstRange, omission.FirstEpoch), ErrMirrorIncomplete)
+		}
+	}
+	return nil
 }
 
 // runPerChain calls run for the chains [firstID, endID) in parallel, each with a copy of o, and returns the first error.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -19,36 +21,60 @@ type mirrorCommand struct {
 
 type mirrorWaitCommand struct {
 	Wait time.Duration `default:"1h" help:"How long to wait for the mirror."`
+	incompleteMirrorFlag
 	clientFlags
 }
 
 func (c *mirrorWaitCommand) Run(env *environment) error {
 	return c.withClient(func(store *client.Client) error {
-		if err := waitUntilMirrored(env.ctx, store, "--wait", c.Wait); err != nil {
-			return err
+		err := waitUntilMirrored(env.ctx, store, "--wait", c.Wait)
+		if failure := c.checkMirrorError(env, err); failure != nil {
+			return failure
 		}
-		return printResult(env, c.JSON, map[string]bool{"mirrored": true}, []string{"mirrored"})
+		outcome := "mirrored"
+		if err != nil {
+			outcome = "mirrored, except ranges that were declared lost"
+		}
+		return printResult(env, c.JSON, map[string]bool{"mirrored": err == nil}, []string{outcome})
 	})
+}
+
+type incompleteMirrorFlag struct {
+	AllowIncompleteMirror bool `help:"Succeed although the mirror may lack readable blobs of a range that was declared lost."`
+}
+
+// checkMirrorError returns err, the result of a wait, unless the flag accepts it. It then prints a warning.
+func (f *incompleteMirrorFlag) checkMirrorError(env *environment, err error) error {
+	if !errors.Is(err, client.ErrMirrorIncomplete) {
+		return err
+	}
+	if !f.AllowIncompleteMirror {
+		return fmt.Errorf("%w; --allow-incomplete-mirror accepts that", err)
+	}
+	fmt.Fprintln(env.stderr, "warning:", err)
+	return nil
 }
 
 // mirroredFlags let a comparison require the mirror too.
 type mirroredFlags struct {
 	Mirrored   bool          `help:"Succeed only once the off-site mirror holds the objects too."`
 	MirrorWait time.Duration `default:"1h" help:"How long --mirrored waits."`
+	incompleteMirrorFlag
 }
 
 // withMirror waits before compare, so that its result is recent, and afterwards, for the objects that were stored meanwhile.
-func (f *mirroredFlags) withMirror(ctx context.Context, store *client.Client, compare func() error) error {
+func (f *mirroredFlags) withMirror(env *environment, store *client.Client, compare func() error) error {
 	if !f.Mirrored {
 		return compare()
 	}
-	if err := waitUntilMirrored(ctx, store, "--mirror-wait", f.MirrorWait); err != nil {
+	// The second wait reports an incomplete mirror.
+	if err := waitUntilMirrored(env.ctx, store, "--mirror-wait", f.MirrorWait); err != nil && !errors.Is(err, client.ErrMirrorIncomplete) {
 		return err
 	}
 	if err := compare(); err != nil {
 		return err
 	}
-	return waitUntilMirrored(ctx, store, "--mirror-wait", f.MirrorWait)
+	return f.checkMirrorError(env, waitUntilMirrored(env.ctx, store, "--mirror-wait", f.MirrorWait))
 }
 
 func waitUntilMirrored(ctx context.Context, store *client.Client, flag string, timeout time.Duration) error {

@@ -164,7 +164,7 @@ func (c *compareCommand) Run(env *environment) error {
 			return err
 		}
 		config.AcceptsDerivedNames = c.AcceptDerivedNames
-		return c.withMirror(env.ctx, copier.Client, func() error {
+		return c.withMirror(env, copier.Client, func() error {
 			summary, err := ingest.Compare(env.ctx, config, c.MinCopies)
 			printSummary(env, c.JSON, summary)
 			return err

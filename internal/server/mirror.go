@@ -44,11 +44,15 @@ func (s *Server) answerMirrorPosition(request protocol.MirrorPositionRequest) (p
 	if needsConfirmation && !isConfirmed {
 		return position, s.epochs.View().NewWrongEpochError("%s could not confirm epoch %d as its tail", s.config.Name, request.Epoch.Number)
 	}
-	return protocol.MirrorPosition{
+	position = protocol.MirrorPosition{
 		ClusterID: s.config.ClusterID, Chain: now.Chain, Committed: now.Position(), MapVersion: s.topology.Snapshot().MapVersion(),
 		IsConfirmed: isConfirmed, HasProvisionalSeal: len(view.History.ProvisionalSeals()) > 0,
-		IsTargetMirrored: request.Target != nil && s.mirror.IsMirrored(now, *request.Target), Mirror: s.measureMirror(),
-	}, nil
+	}
+	if request.Target != nil {
+		position.IsTargetMirrored, position.Omission = s.mirror.IsMirrored(now, *request.Target)
+	}
+	position.Mirror = s.measureMirror()
+	return position, nil
 }
 
 func (s *Server) recordMirrorReport(report protocol.MirrorReport) (struct{}, error) {

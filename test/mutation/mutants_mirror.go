@@ -9,6 +9,8 @@ var (
 	mirrorReadBackTest = testID{"internal/mirror/repository", "TestWriteComparesWhatItReadsBack"}
 	mirrorFetchTest    = testID{"internal/server", "TestMirrorAgentMayFetchOnlyRawBytesInTheBackground"}
 	mirrorRollbackTest = testID{"internal/mirror/agent", "TestPollDetectsARollback"}
+	mirrorOmissionTest = testID{"internal/mirror/agent", "TestCoverageNamesTheLostRangesThatTheMirrorLacks"}
+	mirrorLossWaitTest = testID{"test/cli", "TestMirrorWaitFailsOnlyForALostRangeThatTheMirrorLacks"}
 )
 
 // Mutants of the off-site mirror.
@@ -45,6 +47,15 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R20", "A wait ends without a report", mirrorSeedsTest, []edit{
 		{"../client/mirror.go", "if request.response.IsTargetMirrored {", "if request.response.IsConfirmed {"},
+	}},
+	{"R20", "A report hides a lost range that the mirror lacks", mirrorOmissionTest, []edit{
+		{"mirror/agent/chain.go", ", Omission: c.describeOmission()}", "}"},
+	}},
+	{"R20", "A lost range that the mirror holds counts as omitted", mirrorOmissionTest, []edit{
+		{"mirror/agent/chain.go", "log.excused.Subtract(log.covered)", "log.excused"},
+	}},
+	{"R20", "A wait succeeds although the mirror lacks a lost range", mirrorLossWaitTest, []edit{
+		{"../client/mirror.go", "omission.TotalBytes > 0 {", "false {"},
 	}},
 	{"R21", "A repeated upload reuses its key", mirrorSeedsTest, []edit{
 		{"mirror/agent/agent.go", "key.Attempt = s.Runtime.Uint64()", "key.Attempt = 1"},

@@ -49,6 +49,8 @@ type chain struct {
 	// A round looks at no other, so its cost does not grow with the mirror.
 	unfinished  []*logState
 	listedEpoch uint64
+	// lostEpochs are those of ready that have a range that was declared lost, in ascending order.
+	lostEpochs []uint64
 	// rejectedPacks have failed a read, so they do not count even if a stale listing omits their damage record.
 	rejectedPacks map[layout.Key]error
 	// damage lists the damaged objects whose content the mirror may lack.
@@ -133,7 +135,14 @@ func (l *logState) findEnd() uint64 {
 
 // setReady makes ready bound the uploads, and drops the logs that need no more work.
 func (c *chain) setReady(ready *position, described *cluster.Chain) {
-	c.ready = ready
+	c.ready, c.lostEpochs = ready, nil
+	for _, lost := range described.LostRanges {
+		if lost.Epoch <= ready.history.Length() {
+			c.lostEpochs = append(c.lostEpochs, lost.Epoch)
+		}
+	}
+	slices.Sort(c.lostEpochs)
+	c.lostEpochs = slices.Compact(c.lostEpochs)
 	for ; c.listedEpoch < ready.history.Length(); c.listedEpoch++ {
 		c.unfinished = append(c.unfinished, c.findLog(ready.history.FindID(c.listedEpoch+1)))
 	}
@@ -156,7 +165,7 @@ func (c *chain) describeCoverage() *protocol.MirrorCoverage {
 	if c.ready == nil {
 		return nil
 	}
-	coverage := &protocol.MirrorCoverage{Epoch: c.ready.history.FindID(c.ready.history.Length())}
+	coverage := &protocol.MirrorCoverage{Epoch: c.ready.history.FindID(c.ready.history.Length()), Omission: c.describeOmission()}
 	for _, log := range c.unfinished {
 		if log.isFinal && len(log.listGaps(log.covered)) == 0 {
 			continue
@@ -169,6 +178,19 @@ func (c *chain) describeCoverage() *protocol.MirrorCoverage {
 		coverage.Logs = append(coverage.Logs, protocol.MirroredLog{Epoch: log.id.Number, PrefixBytes: held.ContiguousEnd(0), HeldBytes: held.Length()})
 	}
 	return coverage
+}
+
+// describeOmission returns what describeCoverage counts as held only because it is excused. c.ready must not be nil.
+func (c *chain) describeOmission() (omission protocol.MirrorOmission) {
+	for _, epoch := range c.lostEpochs {
+		log := c.findLog(c.ready.history.FindID(epoch))
+		omitted := log.excused.Subtract(log.covered)
+		if omission.TotalBytes == 0 && len(omitted) > 0 {
+			omission.FirstEpoch, omission.FirstRange = epoch, omitted[0]
+		}
+		omission.TotalBytes += omitted.Length()
+	}
+	return omission
 }
 
 func (c *chain) hasProjection(id cluster.EpochID) bool {

@@ -117,15 +117,18 @@ func (t *Tracker) Measure(now Observation) *protocol.MirrorStatus {
 	return status
 }
 
-// IsMirrored reports whether the mirror holds every byte that can have a receipt at target.
-func (t *Tracker) IsMirrored(now Observation, target protocol.ChainPosition) bool {
+// IsMirrored reports whether the mirror holds every byte that can have a receipt at target, except for omission.
+func (t *Tracker) IsMirrored(now Observation, target protocol.ChainPosition) (isMirrored bool, omission protocol.MirrorOmission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// A receipt may lie beyond a provisional seal.
 	isEarlier := func(seal cluster.Seal) bool { return seal.Epoch < target.Epoch.Number }
 	coverage := t.findCoverage(now)
-	return coverage != nil && now.History.Contains(target.Epoch) && !slices.ContainsFunc(now.History.ProvisionalSeals(), isEarlier) &&
-		isCovered(coverage, now.History, target)
+	if coverage == nil {
+		return false, omission
+	}
+	return now.History.Contains(target.Epoch) && !slices.ContainsFunc(now.History.ProvisionalSeals(), isEarlier) &&
+		isCovered(coverage, now.History, target), coverage.Omission
 }
 
 // listOpenEpochs returns the epochs through lastEpoch whose logs coverage does not call complete.

@@ -84,7 +84,7 @@ func TestIsMirrored(t *testing.T) {
 		var tracker Tracker
 		now := observe(testCase.history, 0, 70)
 		tracker.Record(now, testCase.report)
-		if actual := tracker.IsMirrored(now, protocol.ChainPosition{Epoch: testCase.history.FindID(2), Bytes: 50}); actual != testCase.expected {
+		if actual, _ := tracker.IsMirrored(now, protocol.ChainPosition{Epoch: testCase.history.FindID(2), Bytes: 50}); actual != testCase.expected {
 			t.Errorf("%s: IsMirrored = %t, expected %t", testCase.name, actual, testCase.expected)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
@@ -39,18 +40,29 @@ type MirrorPosition struct {
 	IsConfirmed        bool   `json:"is_confirmed,omitempty"`
 	HasProvisionalSeal bool   `json:"has_provisional_seal,omitempty"`
 	MapVersion         uint64 `json:"map_version"`
-	// IsTargetMirrored is true if the agent has verified all of the request's Target, and the seals before it are final.
+	// IsTargetMirrored is true if the agent has verified all of the request's Target except Omission, and the seals before it are final.
 	IsTargetMirrored bool `json:"is_target_mirrored,omitempty"`
+	// Omission is that of the report from which IsTargetMirrored was computed.
+	Omission MirrorOmission `json:"omission,omitzero"`
 	// Mirror is nil unless the server's map has a mirror.
 	Mirror *MirrorStatus `json:"mirror,omitempty"`
 }
 
-// MirroredLog says how much of one log the mirror holds. Ranges that were declared lost count as held.
+// MirroredLog says how much of one log the mirror holds. The ranges of MirrorCoverage.Omission count as held.
 type MirroredLog struct {
 	Epoch uint64 `json:"epoch"`
 	// PrefixBytes is the offset of the first byte that the mirror lacks, and HeldBytes counts all that it has.
 	PrefixBytes uint64 `json:"prefix_bytes"`
 	HeldBytes   uint64 `json:"held_bytes"`
+}
+
+// MirrorOmission describes the ranges of one chain that were declared lost and are in no valid batch of the mirror.
+// The cluster may still read some of their blobs. It is zero if there is no such range.
+type MirrorOmission struct {
+	TotalBytes uint64 `json:"total_bytes"`
+	// FirstRange is in the log of FirstEpoch.
+	FirstEpoch uint64         `json:"first_epoch"`
+	FirstRange rangeset.Range `json:"first_range"`
 }
 
 // MirrorCoverage is what an agent has read back from the store.
@@ -59,6 +71,8 @@ type MirrorCoverage struct {
 	Epoch cluster.EpochID `json:"epoch"`
 	// Logs omits those that have a final seal and are complete in the mirror.
 	Logs []MirroredLog `json:"logs,omitempty"`
+	// Omission includes the logs that Logs omits.
+	Omission MirrorOmission `json:"omission,omitzero"`
 }
 
 // FindLog returns the coverage of the log of epoch. A complete log has the highest lengths.

@@ -1,4 +1,4 @@
-"""Intact blobs in a segment's batch that was declared lost are never mirrored, but `mirror wait` succeeds.
+"""Intact blobs in a segment's batch that was declared lost are never mirrored.
 
 One block of one blob is damaged on all servers before a mirror is enabled. Other blobs share its batch.
 
@@ -47,7 +47,7 @@ def mirror_cluster(cluster: harness.Cluster) -> None:
         assert result.returncode == 0, harness.describe_result(result)
     agent = subprocess.Popen([cluster.binary, "mirror", "run", *STORE_FLAGS], env=cluster.environment, cwd=cluster.root)
     try:
-        result = cluster.run_command("mirror", "wait", "--wait", "60s")
+        result = cluster.run_command("mirror", "wait", "--wait", "60s", "--allow-incomplete-mirror")
         assert result.returncode == 0, harness.describe_result(result)
     finally:
         agent.kill()
