@@ -84,7 +84,7 @@ func TestNodeWithOnlyItsLogRestoredDoesNotResume(t *testing.T) {
 	g.appendEntries()
 	g.appendEntries()
 	testutil.WaitUntilTrue(t, "the stamp follows the entries", func() bool {
-		return stamp.CheckLogIndex(g.formatDataPath(0), uint64(g.entryCount)) != nil
+		return stamp.CheckLogIndex(g.formatDataPath(0), g.entryCount) != nil
 	})
 	g.kill(0)
 	for _, restore := range restores {

@@ -31,7 +31,7 @@ const bucketName, accessKeyID, secretAccessKey = "mirror", "mirror-agent", "mirr
 
 // newMinIOCommand serves S3 at basePort.
 func newMinIOCommand(t *testing.T, directory string, basePort int) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", fmt.Sprint("127.0.0.1:", basePort), directory)
+	command := exec.CommandContext(t.Context(), findCondaProgram(t, "minio"), "server", "--quiet", "--certs-dir", t.TempDir(), "--address", fmt.Sprint("127.0.0.1:", basePort), directory)
 	command.Env = append(os.Environ(), "MINIO_ROOT_USER="+accessKeyID, "MINIO_ROOT_PASSWORD="+secretAccessKey, "MINIO_BROWSER=off", "MINIO_UPDATE=off")
 	return command
 }
@@ -48,7 +48,7 @@ func newSeaweedCommand(t *testing.T, directory string, basePort int) *exec.Cmd {
 	for index, service := range []string{"s3", "master", "volume", "filer"} {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, basePort+2*index), fmt.Sprintf("-%s.port.grpc=%d", service, basePort+2*index+1))
 	}
-	command := exec.CommandContext(t.Context(), "weed", arguments...)
+	command := exec.CommandContext(t.Context(), findCondaProgram(t, "weed"), arguments...)
 	command.Dir = directory
 	return command
 }

@@ -160,6 +160,10 @@ func TestChunkNeedsACoveringPackThatThisProcessHasRead(t *testing.T) {
 			f, ctx := openFixture(t, cluster.Mirror{Generation: 1}), t.Context()
 			f.addEpoch(cluster.Seal{Epoch: 1, Length: 2 * batchBytes})
 			f.mirrorLatestEpoch()
+			original, err := f.repository.ListAll(ctx, layout.KindChunk.Prefix())
+			if len(original) != 1 {
+				t.Fatalf("chunks = %v, %v; expected 1", original, err)
+			}
 			// Another process stores a pack and its record.
 			key := layout.Key{Kind: layout.KindPack, Log: f.projections[0].ID(), Range: rangeset.Range{End: testCase.packBytes}}
 			record, err := f.repository.WritePack(ctx, key, strings.NewReader("pack"), 4)
@@ -177,9 +181,9 @@ func TestChunkNeedsACoveringPackThatThisProcessHasRead(t *testing.T) {
 			f.mirrorLatestEpoch()
 			chunks, err := f.repository.ListAll(ctx, layout.KindChunk.Prefix())
 			testutil.RequireNoError(t, err)
-			// A chunk that was deleted by mistake is uploaded again.
-			isDeleted := len(chunks) == 0 || slices.Contains(f.uploads[4:], "batches 0 to 2")
-			if isDeleted != testCase.expectsDeletion || slices.ContainsFunc(f.uploads, isDamageRecord) != testCase.isDamaged {
+			// Each upload has its own key. A damaged pack may cause a second one, although the first remains.
+			isDeleted := !slices.Contains(chunks, original[0])
+			if isDeleted != testCase.expectsDeletion || isDeleted && len(chunks) > 0 || slices.ContainsFunc(f.uploads, isDamageRecord) != testCase.isDamaged {
 				t.Errorf("chunks = %v after the uploads %q, expected is_deleted=%t", chunks, f.uploads, testCase.expectsDeletion)
 			}
 		})
