@@ -42,6 +42,21 @@ Bold figures miss the targets of 5 s and 0.2 s. Each version was offered a share
 In the first second after the pause, the heads read the backlog and acknowledge little. From the third second until the backlog was gone, goodput exceeded that capacity.
 The last row is at its limit: 4,500 handshakes at 0.5 ms take one core 2.2 s.
 
+### On a quiet 32-core machine
+
+The same scripts, alternately, with the servers on the same number of cores. All ran before the client's search for a newer epoch was made to outlast its operation.
+
+| Case | 2f5e6884 | After | Target |
+| --- | --- | --- | --- |
+| Kill at 70%, 900 clients: longest request, s | 27.8, 28.2, 29.0 | **3.02**, **3.6**, 1.3 | 3 |
+| Pause of all at 90%: offered appends/s | 6,188, 4,620, 5,381 | 10,503, 9,881, 8,742 | |
+| Its longest append, s | about 20; over 90% failed | **7.7**, **6.6**, **7.1**; none failed | 5 |
+| Kill of a head, 450 clients: gap, ms | 1,107, 889, 601 | 164, **218**, **262** | 200 |
+| The same with 4,500 clients | 3,210, 3,199, 8,771 | 563, 632, 833 | 1,000 |
+| Its longest append, s | 19.0, 14.2, 16.7 | 5.0, 4.0, 5.5 | |
+
+These are worse than the runs above, on another VM. The longest request after the first kill was a listing each time.
+
 ## Each change by itself
 
 The pause, at 9,180 appends/s for every variant:
