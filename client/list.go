@@ -245,7 +245,7 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 			var cursors []*nameCursor
 			for _, chain := range m.Chains {
 				if coversAllChains || chain.Slots != (cluster.SlotRange{}) {
-					cursors = append(cursors, &nameCursor{chain: chain.ID, query: query, coversAllChains: coversAllChains, acceptsLoss: true})
+					cursors = append(cursors, &nameCursor{chain: chain.ID, clusterMap: m, query: query, coversAllChains: coversAllChains, acceptsLoss: true})
 				}
 			}
 			return c.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
@@ -265,7 +265,8 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 
 // nameCursor pages through one chain's results for a query of names.
 type nameCursor struct {
-	chain uint32
+	chain      uint32
+	clusterMap *cluster.Map
 	// query.After is the last name that was fetched.
 	query       protocol.Query
 	entries     []record.Entry
@@ -317,17 +318,17 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 			isFinished = false
 		}
 	}
+	var listed []listedEntry
 	for _, cursor := range cursors {
 		for len(cursor.entries) > 0 && (isFinished || cursor.entries[0].Name <= bound) {
-			ready = append(ready, &cursor.entries[0])
+			listed = append(listed, listedEntry{&cursor.entries[0], cursor})
 			cursor.entries = cursor.entries[1:]
 		}
 	}
-	slices.SortFunc(ready, func(a, b *record.Entry) int {
+	slices.SortFunc(listed, func(a, b listedEntry) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.UnixNanos, a.UnixNanos))
 	})
-	// Several chains report the same directory. They report the same object only if it was written again after a waiver.
-	return slices.CompactFunc(ready, func(a, b *record.Entry) bool { return a.Name == b.Name }), isFinished
+	return selectEntryPerName(listed), isFinished
 }
 
 func (c *Client) requestPage(ctx context.Context, chainID uint32, request protocol.ListRequest) ([]record.Entry, error) {
