@@ -42,7 +42,7 @@ knows when to set `has_unidentified_loss`. The lost end of a log is the same str
   another waiver for no loss, so complete substitutes now make it complete.
 - The first version still dropped the rows of a pack whose file was gone on every server, so its waiver made names absent that the catalogs had just known. Such a pack now gets an empty
   *placeholder* file with substitutes, and needs no waiver. That costs a scan of the catalog per pack, and each `verify` reads the placeholder and looks up its names. Neither was timed.
-- Placeholders covered only whole packs ([trial-11](bugs/trial-11.md)). Now the one function that discards a working catalog first *retains* every name that no file reproduces. Keeping the rows themselves
+- Placeholders covered only whole packs ([trial-11](bugs/trial-11.md)). Now a server that discards a working catalog first *retains* every name that no file reproduces. The first version missed the two moves of a catalog ([late-2](bugs/late-2.md)). Keeping the rows themselves
   was rejected: their keys name a server's own extents, so the digests would never agree. A retained name only withdraws the waiver from its own lookup, so the rules for gaps decide between `data_lost` and `unavailable`.
   Placeholders stay, because they need no waiver.
 - `lostBlocks` also told repair which damage was new. A list in memory still does, but no answer depends on it.

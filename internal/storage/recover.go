@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -24,6 +25,13 @@ import (
 // Below a recorded watermark or a final length, it adopts a batch with a bad payload as damaged.
 func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 	handle, err := s.catalog.Load(s.loadExtents)
+	if err == nil && handle.IsOnArchiveDisk() {
+		s.loadRetainedNames()
+		// After a failure the catalog stays in use, and the next start tries again.
+		if s.retainBeforeMove(handle) {
+			err = fmt.Errorf("the disk of catalog %s has become an archive disk", handle.Directory)
+		}
+	}
 	if err != nil {
 		if s.disks.CatalogLocation() != (disk.CatalogLocation{}) {
 			s.logger.Warn("rebuilding the catalog", "error", err)

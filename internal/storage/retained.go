@@ -49,9 +49,9 @@ func (s *Store) getRetainedLogs() retainedLogs {
 
 // loadRetainedNames ignores an invalid file. No waiver of its names applies until a peer has supplied them.
 func (s *Store) loadRetainedNames() {
-	var encoded []byte
 	var stored []retainedLog
-	s.retained.number, encoded = s.loadCheckpoint(retainedCheckpointName)
+	number, encoded := s.loadCheckpoint(retainedCheckpointName)
+	s.retained.number = max(s.retained.number, number)
 	if json.Unmarshal(encoded, &stored) != nil {
 		return
 	}
@@ -93,6 +93,27 @@ func (s *Store) discardCatalog(cause error) error {
 		return nil
 	}
 	defer handle.Release()
+	if err := s.retainDroppedNames(handle); err != nil {
+		return err
+	}
+	handle.Fail(cause)
+	return nil
+}
+
+// retainBeforeMove retains the names that rebuilding the catalog on another disk will drop. handle must not be ready.
+func (s *Store) retainBeforeMove(handle *catalog.Handle) (isSaved bool) {
+	s.retained.lock.Acquire(s.runtime)
+	defer s.retained.lock.Release()
+	err := s.retainDroppedNames(handle)
+	if err != nil {
+		s.logger.Warn("retaining the names that a move of the catalog would drop failed", "path", handle.Directory, "error", err)
+		s.loadRetainedNames() // One disk may have taken the file.
+	}
+	return err == nil
+}
+
+// retainDroppedNames saves the names and keys of handle that no file reproduces. It needs retainedState.lock.
+func (s *Store) retainDroppedNames(handle *catalog.Handle) error {
 	dropped, err := s.collectDroppedNames(handle)
 	if err != nil {
 		return err
@@ -101,13 +122,10 @@ func (s *Store) discardCatalog(cause error) error {
 	for log, names := range dropped {
 		changed[log] = index.NewRetainedNames(append(names, s.getRetainedLogs()[log].List()...))
 	}
-	if len(changed) > 0 {
-		if err := s.saveRetainedNames(changed); err != nil {
-			return err
-		}
+	if len(changed) == 0 {
+		return nil
 	}
-	handle.Fail(cause)
-	return nil
+	return s.saveRetainedNames(changed)
 }
 
 // collectDroppedNames reads the summary of every extent as a rebuild does, because that also drops the rows of damage that is still undetected.

@@ -186,6 +186,7 @@ func Open(config Config) (*Store, error) {
 	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
 	s.catalog = catalog.NewManager(catalog.Config{
 		Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks, Open: config.OpenCatalog, Fill: s.fillCatalog,
+		Retain: func(handle *catalog.Handle) { s.retainBeforeMove(handle) },
 	})
 	if err := s.disks.Open(); err != nil {
 		return nil, err

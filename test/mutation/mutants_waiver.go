@@ -67,6 +67,15 @@ var _ = registerMutants([]mutant{
 	{"R8", "A listing omits retained names", nameScript("TestR8NamesOfASegmentThatIsGoneWithItsIndexStayTaken"), []edit{
 		{"storage/read.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
 	}},
+	{"R8", "A superseded entry hides an unreadable one", testID{"client", "TestListingKeepsAnUnreadableEntryUnlessItIsSuperseded"}, []edit{
+		{"../client/list_precedence.go", "case entry.IsUnreadable() &&", "case false &&"},
+	}},
+	{"R8", "A catalog retains no names when it leaves an archive disk", testID{"internal/storage", "TestCatalogOnANewArchiveDiskRetainsItsNames"}, []edit{
+		{"storage/recover.go", "if s.retainBeforeMove(handle) {", "if true {"},
+	}},
+	{"R8", "A catalog retains no names when it leaves a full disk", testID{"internal/storage", "TestCatalogOnAFullDiskRetainsItsNames"}, []edit{
+		{"storage/catalog/manager.go", "m.config.Retain(intact)", "_ = intact"},
+	}},
 	{"R8", "Servers exchange no retained names", nameScript("TestR8NameThatOnlyOneCatalogKnowsStaysTaken"), []edit{
 		{"server/repair/retained.go", "err = errors.Join(err, a.copyRetainedNamesFrom(peer))", "err = errors.Join(err)"},
 	}},

@@ -34,6 +34,8 @@ type Handle struct {
 	// isComplete is true once it has every extent that is not indexed in RAM.
 	isComplete bool
 	isFailed   bool
+	// isIntact is true if it was filled, and has failed only because its disk is full.
+	isIntact bool
 	// isSuspect is true while a failed read is repeated.
 	isSuspect bool
 }
@@ -46,6 +48,9 @@ func (h *Handle) IsFailed() bool {
 	defer h.manager.mutex.Unlock()
 	return h.isFailed
 }
+
+// IsOnArchiveDisk reports whether the disk of h has been turned into an archive disk.
+func (h *Handle) IsOnArchiveDisk() bool { return h.disk.IsArchive }
 
 // Release ends a use that Acquire or AcquireReady began.
 func (h *Handle) Release() {

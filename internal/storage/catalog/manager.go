@@ -25,6 +25,8 @@ type Config struct {
 	Open    Opener
 	// Fill inserts every row into the empty catalog of a rebuild. It is called without a lock.
 	Fill func(*Handle) error
+	// Retain reads an intact catalog before it is replaced because its disk is full. It is called without a lock.
+	Retain func(*Handle)
 }
 
 // Manager owns the current catalog, and replaces it when it fails. It is safe for
@@ -102,6 +104,9 @@ func (m *Manager) FailOnDisk(d *disk.Disk) {
 
 // failHandle needs the mutex.
 func (m *Manager) failHandle(handle *Handle, cause error) {
+	if !handle.isFailed {
+		handle.isIntact = filesystem.IsNoSpace(cause) && (handle.isComplete || handle.IsLoaded)
+	}
 	if handle.isReady() {
 		m.startRebuild(handle, cause)
 	}
@@ -138,9 +143,6 @@ func (m *Manager) Load(read func(*Handle) error) (*Handle, error) {
 	if d == nil || !d.IsUsable() {
 		return nil, fmt.Errorf("disk %q of the catalog is not usable", location.DiskID)
 	}
-	if d.IsArchive {
-		return nil, fmt.Errorf("disk %q of the catalog has become an archive disk", location.DiskID)
-	}
 	var handle *Handle
 	err := m.repeatRead(func() (err error) {
 		if handle == nil {
@@ -149,7 +151,7 @@ func (m *Manager) Load(read func(*Handle) error) (*Handle, error) {
 		if err != nil {
 			return err
 		}
-		handle.IsLoaded = true
+		m.withMutex(func() { handle.IsLoaded = true })
 		return read(handle)
 	})
 	return handle, err
@@ -264,6 +266,15 @@ func (m *Manager) discard(handle *Handle) {
 
 // rebuild fills a new catalog while the store runs.
 func (m *Manager) rebuild() error {
+	var intact *Handle
+	m.withMutex(func() {
+		if m.current != nil && m.current.isIntact {
+			intact = m.current
+		}
+	})
+	if intact != nil {
+		m.config.Retain(intact)
+	}
 	handle, err := m.create()
 	if err != nil {
 		return err
