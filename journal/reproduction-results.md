@@ -30,3 +30,18 @@ They are the same on all four commits, and none is a regression. The adapted cop
 | runbook_read_error_counts_as_lost_range | The restarted server repairs its unreadable packs first | Deletes the other packs before that restart. Exit 0, and 1 on 785233b |
 | input_manifest_tree_hangs_files | The head refuses its manifest of 1 MB | Has 4,000 root pointers. Exit 0 on c1402c4 |
 | input_compare_memory_outside_pools | The head refuses the 8 MiB manifest of the second case. The first case applies | None |
+
+## After the structural fixes
+
+128 of the 140 external scripts passed unchanged. The others:
+
+| Scripts | Result |
+| --- | --- |
+| `gateway_reserved_directory_without_admin`, `upgrade_keep_tokens_ignored` | They create an `append` token without a scope. Copies with `--all-names` pass |
+| `upgrade_restart_accepts_revoked_token` | `revoke` now exits with 11 while a server is silent. A copy that requires that passes |
+| `instrument_filter_misreads_range` | Its listing now shows `.sync-run`. A copy that expects that passes |
+| `runbook_waive_proof_does_not_restore_listings` | It expects a lost name to become absent, but a name that a catalog knows now stays `data_lost`. A copy with the new answers found [late-3](bugs/late-3.md) |
+| `record_k8_rollback_halts_chain` | It restores the registry by a copy, which now waits for a rebuild. The project's own script imitates a snapshot |
+| `upgrade_full_chain_fails_old_clients`, `upgrade_old_server_accepts_revoked_token` | They run servers from before 2f5e6884, which are refused |
+| `public_downloads_starve_uploads` | Still shows its bug |
+| `instrument_watch_drops_settled_versions`, `runbook_verify_misses_lost_epoch`, `storage_embedded_batch_is_adopted` | Their setup fails, as on 2f5e6884 |
