@@ -28,3 +28,7 @@ It took 560 s with a warm build cache and the tools installed, beside other work
 | Idle | Simulation and rule scripts | 391 |
 
 The races are the longest lane: `internal/storage`, `test/cli` and `client` take about 200 s each with the detector.
+
+## The other commands
+
+`go test ./...` took 372 s on 2 cores with an empty build cache, where it took 29 minutes. In `.ci/run-extended`, 597 mutants took 422 s and the rolling upgrade 195 s.
