@@ -96,7 +96,7 @@ func TestTwoOfThreeKilledMembersRestart(t *testing.T) {
 		saved := f.appendBlob()
 		restartAll := f.kill(f.members...)
 		f.check(f.Restart(f.members[1:]...))
-		f.waitForAppends()
+		f.check(f.WaitForAppendsWithoutProof(f.ctx))
 		f.expectCode(f.read(f.ctx, saved), "")
 
 		// The head may hold more than the others, so the bytes after the last append are not known to be unwritten.
