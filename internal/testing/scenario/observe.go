@@ -109,9 +109,11 @@ func (t *Testbed) WaitForAppendsWithoutProof(ctx context.Context) error {
 		return fmt.Errorf("P5: no plain append was acknowledged within %v: %s", history.RecoveryTimeout, appended.Message)
 	}
 	for {
-		attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		deadline := time.Now().Add(attemptTimeout)
+		attemptContext, cancelAttempt := context.WithDeadline(ctx, deadline)
 		_, err := t.AppendBlob(attemptContext, t.chainPrefixes[0])
-		hasTimedOut := attemptContext.Err() != nil
+		// The client reads the clock itself, so it can return before the context's timer fires.
+		hasTimedOut := !time.Now().Before(deadline)
 		cancelAttempt()
 		if err == nil {
 			return nil
