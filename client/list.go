@@ -245,7 +245,7 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 			var cursors []*nameCursor
 			for _, chain := range m.Chains {
 				if coversAllChains || chain.Slots != (cluster.SlotRange{}) {
-					cursors = append(cursors, &nameCursor{chain: chain.ID, clusterMap: m, query: query, coversAllChains: coversAllChains, acceptsLoss: true})
+					cursors = append(cursors, &nameCursor{chain: chain.ID, query: query, coversAllChains: coversAllChains, acceptsLoss: true})
 				}
 			}
 			return c.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
@@ -265,8 +265,7 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 
 // nameCursor pages through one chain's results for a query of names.
 type nameCursor struct {
-	chain      uint32
-	clusterMap *cluster.Map
+	chain uint32
 	// query.After is the last name that was fetched.
 	query       protocol.Query
 	entries     []record.Entry
@@ -299,10 +298,19 @@ func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*n
 		}
 		var ready []*record.Entry
 		ready, isFinished = takeReadyEntries(cursors)
-		for _, entry := range ready {
-			if err := emit(entry); err != nil {
+		for len(ready) > 0 {
+			count := 1
+			for count < len(ready) && ready[count].Name == ready[0].Name {
+				count++
+			}
+			entry, err := c.selectEntry(ctx, ready[:count])
+			if err == nil {
+				err = emit(entry)
+			}
+			if err != nil {
 				return err
 			}
+			ready = ready[count:]
 		}
 	}
 	return nil
@@ -318,17 +326,14 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 			isFinished = false
 		}
 	}
-	var listed []listedEntry
 	for _, cursor := range cursors {
 		for len(cursor.entries) > 0 && (isFinished || cursor.entries[0].Name <= bound) {
-			listed = append(listed, listedEntry{&cursor.entries[0], cursor})
+			ready = append(ready, &cursor.entries[0])
 			cursor.entries = cursor.entries[1:]
 		}
 	}
-	slices.SortFunc(listed, func(a, b listedEntry) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.UnixNanos, a.UnixNanos))
-	})
-	return selectEntryPerName(listed), isFinished
+	slices.SortFunc(ready, func(a, b *record.Entry) int { return cmp.Compare(a.Name, b.Name) })
+	return ready, isFinished
 }
 
 func (c *Client) requestPage(ctx context.Context, chainID uint32, request protocol.ListRequest) ([]record.Entry, error) {

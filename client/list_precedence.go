@@ -1,41 +1,25 @@
 package client
 
 import (
-	"slices"
+	"context"
+	"errors"
 
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
-// listedEntry is an entry with the cursor of the chain that listed it.
-type listedEntry struct {
-	*record.Entry
-	cursor *nameCursor
-}
-
-// selectEntryPerName takes entries that are sorted by name, and then by descending time. Several chains report
-// the same directory. They report the same object only if it was written again after a waiver. An unreadable
-// entry has no time, so it takes precedence unless the slot's handovers show that it is the earlier one.
-func selectEntryPerName(sorted []listedEntry) (selected []*record.Entry) {
-	var current listedEntry
-	for _, entry := range sorted {
-		switch {
-		case current.Entry == nil || entry.Name != current.Name:
-			current = entry
-			selected = append(selected, entry.Entry)
-		case entry.IsUnreadable() && !current.IsUnreadable() && !isEarlierOwner(entry.cursor.clusterMap, entry.Name, entry.cursor.chain, current.cursor.chain):
-			current = entry
-			selected[len(selected)-1] = entry.Entry
-		}
+// selectEntry returns what a listing reports for entries, which have one name and come from different chains. Several
+// chains report the same directory. They report the same object only if it was written again after a waiver. Only the
+// slot's owner knows which of those records has precedence, so the listing describes the one that a read returns.
+func (c *Client) selectEntry(ctx context.Context, entries []*record.Entry) (*record.Entry, error) {
+	if len(entries) == 1 || entries[0].Kind != record.KindObject {
+		return entries[0], nil
 	}
-	return selected
-}
-
-// isEarlierOwner reports whether m shows that each tenure of chain precedes each tenure of otherChain, for the slot of the object name.
-func isEarlierOwner(m *cluster.Map, name string, chain, otherChain uint32) bool {
-	owner, tenures := m.TraceSlot(cluster.ComputeSlot([]byte(name)))
-	tenures = append(tenures, cluster.Tenure{Chain: owner})
-	otherIndex := slices.IndexFunc(tenures, func(tenure cluster.Tenure) bool { return tenure.Chain == otherChain })
-	isOfChain := func(tenure cluster.Tenure) bool { return tenure.Chain == chain }
-	return otherIndex >= 0 && slices.ContainsFunc(tenures[:otherIndex], isOfChain) && !slices.ContainsFunc(tenures[otherIndex:], isOfChain)
+	selected := &record.Entry{Record: record.Record{Kind: record.KindObject, Name: entries[0].Name}}
+	reader, err := c.OpenObject(ctx, selected.Name)
+	if err == nil {
+		selected.Attributes = reader.manifest.Summary.Append(nil)
+	} else if _, isNewer := errors.AsType[newerManifestError](err); !isNewer && !errors.Is(err, ErrDataLost) {
+		return nil, err
+	}
+	return selected, nil
 }

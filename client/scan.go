@@ -115,7 +115,7 @@ func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err err
 		for index := range cursors {
 			// Including the first field of the file name skips the prefixes below this one.
 			query := protocol.Query{Kind: protocol.QueryFiles, Name: fmt.Sprintf("%s/%04x.", s.prefix, index)}
-			cursors[index] = &nameCursor{chain: uint32(index), clusterMap: m, query: query, acceptsLoss: s.acceptsLoss}
+			cursors[index] = &nameCursor{chain: uint32(index), query: query, acceptsLoss: s.acceptsLoss}
 		}
 		return s.client.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
 			if prefix, _ := record.SplitFileName(entry.Name); prefix != s.prefix {

@@ -3,6 +3,6 @@
 - **Found by:** a model acting as a tester.
 - **How it showed:** A gap was waived, a name took new bytes on the slot's next owner, the gap was restored, and the later record was lost. `get` was `data_lost`, but `ls` gave the old size and SHA-256.
 - **Cause:** Of two chains' entries of one name, the client kept the one with the later time. An unreadable entry has no time.
-- **Fix:** An unreadable entry takes precedence, unless the map's handovers show that its chain owned the slot only before the other one. Letting it always win would mark a readable object whose superseded record is lost.
-- **Test:** `TestListingKeepsAnUnreadableEntryUnlessItIsSuperseded`.
-- **Limits:** Listed entries have no log position. If a slot has returned to a chain, the unreadable entry wins even if it is the earlier one, and a client whose map has the first handover but lacks the return can still choose the superseded entry. Two readable entries are still ordered by time.
+- **First fix, replaced:** An unreadable entry took precedence unless the map's handovers showed that it was the earlier one. Two readable entries were still ordered by their heads' clocks, and an old map or a slot that had returned gave the wrong order.
+- **Fix:** The client no longer orders entries. If two chains list one object, it reads the manifest as `get` does, and describes that. This costs a request for each such name, and those arise only from a waiver, a restore and a handover together.
+- **Tests:** `TestR8ListingDescribesTheRecordThatAReadReturns`, `TestR8ListingDoesNotDescribeASupersededRecordInsteadOfALostOne`.

@@ -30,7 +30,6 @@ var openBugs = []bug{
 	{id: "unpack-2", script: "go_test_shows_open_bug", argument: "./test/rules TestRepairEndsBesideAPackThatKeepsItsDeclaredLoss", isDeterministic: true, isSlow: true},
 	{id: "trial-10", script: "go_test_shows_open_bug", argument: "./test/rules TestRestoredSegmentUnderATruncatedPackIsRead", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
-	{id: "late-1", unreproduced: "this remainder is known only from the code"},
 	{id: "late-3", script: "waived_packs_fail_incomplete_cat", isSlow: true},
 	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},

@@ -67,8 +67,11 @@ var _ = registerMutants([]mutant{
 	{"R8", "A listing omits retained names", nameScript("TestR8NamesOfASegmentThatIsGoneWithItsIndexStayTaken"), []edit{
 		{"storage/read.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
 	}},
-	{"R8", "A superseded entry hides an unreadable one", testID{"client", "TestListingKeepsAnUnreadableEntryUnlessItIsSuperseded"}, []edit{
-		{"../client/list_precedence.go", "case entry.IsUnreadable() &&", "case false &&"},
+	{"R8", "A superseded entry hides an unreadable one", nameScript("TestR8ListingDoesNotDescribeASupersededRecordInsteadOfALostOne"), []edit{
+		{"../client/list_precedence.go", "selected.Name)\n\tif err == nil {", "selected.Name)\n\tif err != nil {\nreturn entries[0], nil\n} else if err == nil {"},
+	}},
+	{"R8", "A listing describes the first of two records of a name", nameScript("TestR8ListingDescribesTheRecordThatAReadReturns"), []edit{
+		{"../client/list_precedence.go", "len(entries) == 1 ||", "len(entries) >= 1 ||"},
 	}},
 	{"R8", "A catalog retains no names when it leaves an archive disk", testID{"internal/storage", "TestCatalogOnANewArchiveDiskRetainsItsNames"}, []edit{
 		{"storage/recover.go", "if s.retainBeforeMove(handle) {", "if true {"},
