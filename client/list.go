@@ -195,7 +195,7 @@ func (c *Client) ListChunks(ctx context.Context, file string, options ...ListOpt
 func (c *Client) listChunks(ctx context.Context, r fileRange, acceptsLoss bool, emit func(*record.Entry) error) error {
 	query := protocol.Query{Kind: protocol.QueryChunks, Name: r.file, Limit: protocol.MaxQueryLimit}
 	for query.Range = (rangeset.Range{Start: r.offset, End: r.offset + r.length}); !query.Range.IsEmpty(); {
-		entries, err := c.requestPage(ctx, r.chain, protocol.ListRequest{AcceptsUnidentifiedLoss: acceptsLoss, Query: query})
+		entries, err := c.requestPage(ctx, r.chain, protocol.ListRequest{AcceptsUnidentifiedLoss: acceptsLoss, AcceptsStreamParts: true, Query: query})
 		if err != nil {
 			return err
 		}

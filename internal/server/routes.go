@@ -127,6 +127,9 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 	if err := validateManifest(write); err != nil {
 		return err
 	}
+	if err := s.checkStreamPart(&write.WriteRequest); err != nil {
+		return err
+	}
 	// The index would otherwise forget the requests of a prefix that the caller may not write.
 	if write.Acknowledged > 0 && write.HasForeignWriter() {
 		write.Acknowledged = 0

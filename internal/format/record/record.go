@@ -80,7 +80,7 @@ type Record struct {
 	Acknowledged uint64 `json:"-"`
 	// Key, if set, replaces Request for deduplication.
 	Key Digest `json:"key,omitzero"`
-	// Attributes are returned by object listings.
+	// Attributes are returned by listings. Those of an append are a Part.
 	Attributes []byte `json:"attributes,omitempty"`
 }
 

@@ -206,6 +206,9 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 		if err != nil {
 			return err
 		}
+		if err := list.CheckStreamParts(page.Entries); err != nil {
+			return err
+		}
 		if list.Query.IsOccupancy && len(page.Entries) > 0 {
 			page.Entries = []record.Entry{{Record: record.Record{Name: list.Query.Name}}}
 		}

@@ -91,7 +91,7 @@ func (r *WriteRequest) Validate() error {
 		return Errorf(InvalidArgument, "length is 0, expected 1 to %d bytes", limit)
 	case r.Length > limit:
 		return Errorf(TooLarge, "length is %d bytes, the limit is %d", r.Length, limit)
-	case len(r.Attributes) > MaxAttributeBytes || len(r.Attributes) > 0 && r.Kind != record.KindObject:
+	case len(r.Attributes) > MaxAttributeBytes || len(r.Attributes) > 0 && r.Kind != record.KindObject && r.Kind != record.KindAppend:
 		return Errorf(InvalidArgument, "record of kind %d has %d attribute bytes", r.Kind, len(r.Attributes))
 	case r.Request.Sequence <= r.Acknowledged:
 		return Errorf(InvalidArgument, "sequence %d is not above the acknowledged sequence %d", r.Request.Sequence, r.Acknowledged)
@@ -108,6 +108,10 @@ func (r *WriteRequest) Validate() error {
 		return ValidateRange(r.Offset, r.Length)
 	case r.Offset != 0:
 		return Errorf(InvalidArgument, "record of kind %d has offset %d, expected 0", r.Kind, r.Offset)
+	case r.IsStreamPart():
+		if _, err := record.DecodePart(&r.Record); err != nil {
+			return asInvalidArgument(err)
+		}
 	}
 	return ValidateName(r.Name)
 }

@@ -75,6 +75,12 @@
 //
 // A pinned append that may be stored on a chain goes to another only after no_space with is_fenced.
 //
+// # Streams
+//
+// The attributes of an append make it a part of a stream: see record.Part. A head accepts one only
+// once the cluster map has cluster.StreamFormat, and stores its retry even after its sequence was acknowledged.
+// A tail lists it only to a client that sets accepts_stream_parts.
+//
 // # Slots
 //
 // A request for an object or for hop 0 of a key goes to the slot's owner in the cluster map. After

@@ -6,7 +6,7 @@ const (
 	// MaxReservationBytes bounds one reservation.
 	MaxReservationBytes = 1 << 40
 	// MaxAttributeBytes bounds Record.Attributes.
-	MaxAttributeBytes = 128
+	MaxAttributeBytes = record.MaxAttributeBytes
 )
 
 // ValidateName is record.ValidateName for a request's argument. It fails with InvalidArgument.

@@ -69,8 +69,10 @@ type ListRequest struct {
 	CoversAllChains bool `json:"covers_all_chains,omitempty"`
 	// AcceptsUnidentifiedLoss states that the client handles ListResponse.HasUnidentifiedLoss. Without it, such
 	// a listing of files or chunks is DataLost, because it could make a stream or a file seem shorter.
-	AcceptsUnidentifiedLoss bool  `json:"accepts_unidentified_loss,omitempty"`
-	Query                   Query `json:"query"`
+	AcceptsUnidentifiedLoss bool `json:"accepts_unidentified_loss,omitempty"`
+	// AcceptsStreamParts states that the client applies the rules for a record.Part. Without it, a page that has one is refused.
+	AcceptsStreamParts bool  `json:"accepts_stream_parts,omitempty"`
+	Query              Query `json:"query"`
 }
 
 // ListResponse is a complete page. Its entries have no Location.

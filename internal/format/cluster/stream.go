@@ -1,0 +1,14 @@
+package cluster
+
+import "fmt"
+
+// StreamFormat is the oldest format of the map whose servers all refuse to list a part of a stream to an older client.
+const StreamFormat = MirrorFormat
+
+// CheckStreamFormat fails unless m excludes every server that predates streams. m may be nil.
+func (m *Map) CheckStreamFormat() error {
+	if m == nil || m.SelectFormat() < StreamFormat {
+		return fmt.Errorf("streams need format %d of the cluster map: finish the upgrade of every server from release %s", StreamFormat, OldestSupportedRelease)
+	}
+	return nil
+}
