@@ -15,7 +15,7 @@ const (
 	RevocationListFormat = 2
 	// HandoverFormat added the handover of slots.
 	HandoverFormat = 3
-	// MirrorFormat added the off-site mirror.
+	// MirrorFormat added the off-site mirror and the failure timeout.
 	MirrorFormat = 4
 	// LatestFormat is the newest format that this release reads.
 	LatestFormat = MirrorFormat

@@ -142,6 +142,8 @@ type Map struct {
 	// SpareDelaySeconds is how long a server is away before a spare replaces it.
 	// Zero disables automatic replacement.
 	SpareDelaySeconds uint64 `json:"spare_delay_seconds,omitempty"`
+	// FailureTimeoutMilliseconds is zero for DefaultFailureTimeout.
+	FailureTimeoutMilliseconds uint32 `json:"failure_timeout_ms,omitempty"`
 	// RevokedTokens holds the IDs of recently revoked tokens, and RevocationLists names the
 	// lists of all earlier ones. Only unscoped admin tokens and servers receive these fields.
 	RevokedTokens   []string `json:"revoked_tokens,omitempty"`
@@ -174,7 +176,7 @@ func NewMap(clusterID string, groups [][]Server) *Map {
 func (m *Map) SelectFormat() int {
 	format := initialFormat
 	switch {
-	case m.Mirror != nil:
+	case m.Mirror != nil || m.FailureTimeoutMilliseconds != 0:
 		format = MirrorFormat
 	case len(m.Handovers) > 0:
 		format = HandoverFormat
@@ -231,7 +233,7 @@ func (m *Map) Validate() error {
 		return fmt.Errorf("chains own %d slots, expected %d", nextSlot, SlotCount)
 	}
 	_, err := m.replayHandovers()
-	return errors.Join(err, validateServers(servers), m.validateRevocationLists(), m.Mirror.validate(len(m.Chains)))
+	return errors.Join(err, validateServers(servers), m.validateRevocationLists(), m.Mirror.validate(len(m.Chains)), validateFailureTimeout(m.FailureTimeout()))
 }
 
 func validateServers(servers []Server) error {
