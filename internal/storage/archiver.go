@@ -236,7 +236,7 @@ func (a *archiver) prepareWindow(log unarchivedLog, r rangeset.Range) *window {
 		return nil
 	}
 	extents := table.listExtentsIn(r)
-	a.closeWriters(func(writer *segmentWriter) bool { return slices.Contains(extents, writer.extent) })
+	a.closeExtents(extents...)
 	found := &window{log: log.id, Range: r, committed: log.committed}
 	for _, e := range extents {
 		// Nothing repairs the bytes beyond a final length.

@@ -125,8 +125,6 @@ type logTable struct {
 	extents []*extent
 	// packed is the union of the extents that are packs.
 	packed rangeset.Set
-	// recycledEnd is the highest end of a segment that this process may have made a spare file.
-	recycledEnd uint64
 	// isDamageStale is true if Damaged must be computed again.
 	isDamageStale bool
 	// regressionCount is shared by all tables of the store.
@@ -354,6 +352,6 @@ func (s *Store) markRangesDamaged(view extentView, ranges rangeset.Set) {
 	e.damaged = e.damaged.Union(ranges)
 	s.logs[e.segment.Log].noteRegression()
 	// The file may be truncated or deleted, so it takes no more batches.
-	s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e })
+	s.closeExtents(e)
 	s.scheduleMaintenance(e)
 }

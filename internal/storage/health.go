@@ -60,7 +60,7 @@ func (s *Store) Health() Health {
 	disks := s.disks.Health()
 	health := Health{
 		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks, LacksLogDisk: disks.LacksLogDisk,
-		HasForwardSpace: s.disks.HasForwardSpace(), IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
+		HasForwardSpace: s.disks.HasForwardSpace(), IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.writer.ReusedSegmentCount(),
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
 		PathsWithoutInodes: disks.PathsWithoutInodes,
 	}
@@ -93,7 +93,7 @@ func (s *Store) applyDiskChange(d *disk.Disk) {
 	if d.IsUsable() {
 		s.renewExtents(d)
 	} else {
-		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.Disk == d })
+		s.writer.CloseSegments(func(g segment.Segment) bool { return g.Disk == d })
 		s.catalog.FailOnDisk(d)
 	}
 }

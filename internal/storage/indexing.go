@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -20,7 +21,7 @@ const (
 	maxIndexingCount = 2
 	indexingTimeout  = 5 * time.Second
 	// Above maxBacklogRecords in RAM, each write waits for up to backlogDelay.
-	maxBacklogRecords = 6 * maxSegmentRecords
+	maxBacklogRecords = 6 * logwriter.MaxSegmentRecords
 	backlogDelay      = 50 * time.Millisecond
 )
 

@@ -141,7 +141,7 @@ func (a *archiver) findEvictable(log unarchivedLog, r rangeset.Range) extentView
 	if position < 0 {
 		return extentView{}
 	}
-	a.closeWriters(func(writer *segmentWriter) bool { return writer.extent == extents[position] })
+	a.closeExtents(extents[position])
 	return a.newView(extents[position])
 }
 

@@ -445,9 +445,7 @@ func (s *Store) installReceivedPack(file segment.Segment, damaged rangeset.Set) 
 	}
 	s.waitUntil(indexWaitTimeout, func() bool {
 		extents := s.logs[id.Log].listExtentsIn(id.Range)
-		s.closeWriters(func(writer *segmentWriter) bool {
-			return writer.extent.isOpen && !writer.isClosing && slices.Contains(extents, writer.extent)
-		})
+		s.closeExtents(extents...)
 		return !slices.ContainsFunc(extents, func(e *extent) bool { return e.builder != nil })
 	})
 	committed := s.findCommitted(id.Log)

@@ -32,7 +32,7 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 		return nil
 	}
 	e := view.extent
-	s.withMutex(func() { s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e }) })
+	s.withMutex(func() { s.closeExtents(e) })
 	view, isCurrent := s.lockExtent(e)
 	if !isCurrent {
 		return catalog.ErrNotReady

@@ -283,8 +283,7 @@ func (s *Store) mayFillGap(files *segment.Files, end uint64) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isOpen := slices.ContainsFunc(s.writers, func(writer *segmentWriter) bool { return writer.extent.segment == files.Segment })
-	return !isOpen && s.overwriters[files.Segment] == nil && s.logs[files.Log].Indexed.ContiguousEnd(files.Start) < end
+	return !s.writer.IsOpen(files.Segment) && s.logs[files.Log].Indexed.ContiguousEnd(files.Start) < end
 }
 
 // adoptIndex adds e if its index file is valid and none of its range is Indexed. Its

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -19,14 +20,25 @@ func (s *Store) removeSegment(replaced segment.Slice, recycle func(segment.Slice
 			isRemoved = recycle != nil && end == replaced.End && recycle(replaced) || g.Disk.FileSystem.Remove(g.Path()) == nil
 		}
 	}
-	s.withMutex(func() {
-		if isRemoved {
-			delete(s.spares.failedSegments, g)
-		} else {
-			s.requestReclamation(g.Disk, g.Log)
-		}
-	})
+	if isRemoved {
+		s.writer.ForgetSegment(g)
+	} else {
+		s.withMutex(func() { s.requestReclamation(g.Disk, g.Log) })
+	}
 	return isRemoved
+}
+
+// retireSegments recycles or deletes the files on d of extents, which are durably in a verified pack that is locked.
+func (s *Store) retireSegments(d *disk.Disk, extents []summarizedExtent) {
+	recycler := s.writer.NewRecycler()
+	for _, e := range extents {
+		if e.segment.Disk == d {
+			replaced := segment.Slice{Range: e.Range, Segment: e.segment}
+			s.removeIndex(replaced)
+			s.removeSegment(replaced, recycler.Rename)
+		}
+	}
+	recycler.Start()
 }
 
 // removeIndex deletes the index file of a replaced extent. One that stays is left to reclamation.

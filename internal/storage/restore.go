@@ -43,7 +43,7 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	s.withMutex(func() {
 		damage = e.listDamage()
 		if len(damage) > 0 {
-			s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e })
+			s.closeExtents(e)
 		}
 	})
 	if len(damage) == 0 {

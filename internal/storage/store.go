@@ -10,8 +10,8 @@
 //
 // An operator can replace files, so nothing that an earlier process recorded about one is taken on trust: see stamp.go and remove.go.
 //
-// This package owns the extents: it writes, indexes, recovers and restores them, and reads
-// them through content.Reader. The packages disk, metadata and catalog own the other state.
+// This package owns the extents: it indexes, recovers and restores them, and reads
+// them through content.Reader. The packages logwriter, disk, metadata and catalog own the other state.
 //
 // # Lock order
 //
@@ -23,7 +23,7 @@
 //  3. The lock of the identity files, or of one disk's probe file.
 //  4. The lock of one disk's reserve files.
 //  5. Store.mutex.
-//  6. The mutex of catalog.Manager.
+//  6. The mutex of catalog.Manager, or of logwriter.Writer.
 //  7. The mutex of disk.Set.
 //  8. The mutex of task.Group, of a cache or of an index.Builder.
 //
@@ -37,7 +37,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +49,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
 	"github.com/rivenmoor/chainstore/internal/storage/metadata"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/storage/task"
@@ -64,11 +64,11 @@ const (
 
 var (
 	// ErrNoSpace reports that no disk has space outside its reserve.
-	ErrNoSpace = errors.New("no space on any disk")
+	ErrNoSpace = logwriter.ErrNoSpace
 	// ErrProjectionConflict reports that an epoch already has another projection.
 	ErrProjectionConflict = metadata.ErrProjectionConflict
 
-	errClosed = errors.New("store is closed")
+	errClosed = logwriter.ErrClosed
 )
 
 // Config holds the identity and the dependencies of a Store.
@@ -108,6 +108,7 @@ type Store struct {
 	tasks   *task.Group
 	disks   *disk.Set
 	catalog *catalog.Manager
+	writer  *logwriter.Writer
 
 	files                         *segment.FileCache
 	runs                          *runCache
@@ -129,7 +130,7 @@ type Store struct {
 	finalLengths map[cluster.EpochID]uint64
 	isRecovered  bool
 
-	// mutex guards the fields below, and the mutable fields of logs, extents and writers.
+	// mutex guards the fields below, and the mutable fields of logs and extents.
 	mutex sync.Mutex
 	// changed announces that an extent was closed, unlocked or indexed.
 	changed platform.Condition
@@ -152,13 +153,9 @@ type Store struct {
 	receivedPacks []segment.Segment
 	// recheckTimes has the extents in which clearIntactBatches has recently found no intact batch.
 	recheckTimes map[*extent]time.Time
-	// writers holds the open segments, least recently written first.
-	writers []*segmentWriter
-	// overwriters has the segments in spare files until they are closed, and trimming those that a task trims.
-	overwriters map[segment.Segment]*segmentWriter
-	trimming    map[segment.Segment]bool
-	spares      spareState
-	fileCheck   fileCheckState
+	// trimming has the segments that a task trims.
+	trimming  map[segment.Segment]bool
+	fileCheck fileCheckState
 	// builders holds the indexes that the catalog lacks. It is copied on write.
 	builders []*index.Builder
 	// indexingCount extents are being encoded and inserted into the catalog.
@@ -173,8 +170,8 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
 		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))),
-		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
-		recheckTimes: map[*extent]time.Time{}, spares: spareState{failedSegments: map[segment.Segment]bool{}},
+		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, trimming: map[segment.Segment]bool{},
+		recheckTimes: map[*extent]time.Time{},
 	}
 	s.disks = disk.NewSet(disk.Config{
 		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
@@ -182,6 +179,10 @@ func Open(config Config) (*Store, error) {
 		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
 		// The current catalog was opened or created without a disk that is reopened.
 		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll, OnLowSpace: s.trimOverwriters},
+	})
+	s.writer = logwriter.New(logwriter.Config{
+		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks,
+		Owner: logwriter.Owner{Mutex: &s.mutex, LockLog: s.lockLogForAppend, OnGrowth: s.applyGrowth, OnClose: s.applyClose},
 	})
 	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
 	s.catalog = catalog.NewManager(catalog.Config{
@@ -197,18 +198,16 @@ func Open(config Config) (*Store, error) {
 // Close stops the background tasks and releases the directories. It writes nothing
 // that recovery needs. No other call may be in progress.
 func (s *Store) Close() error {
-	var writers []*segmentWriter
+	overwriters := s.writer.ListOverwriters()
 	s.update(func() {
-		writers = slices.Clone(s.writers)
 		s.tasks.Stop()
 		s.disks.Stop()
-		s.closeWriters(func(*segmentWriter) bool { return true })
+		s.writer.CloseSegments(func(segment.Segment) bool { return true })
 	})
+	s.writer.WakePrewriting()
 	s.tasks.Wait()
-	for _, writer := range writers {
-		if writer.overwritesSpare() {
-			_ = s.trimSegment(writer.extent.segment) // It only shortens the next recovery.
-		}
+	for _, g := range overwriters {
+		_ = s.trimSegment(g) // It only shortens the next recovery.
 	}
 	err := s.catalog.Close()
 	s.files.CloseAll()

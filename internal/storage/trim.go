@@ -21,10 +21,10 @@ func (s *Store) trimSegment(g segment.Segment) error {
 		return nil
 	}
 	isClosed := s.waitUntil(overwriterTimeout, func() bool {
-		if writer := s.overwriters[g]; writer != nil && !writer.isClosing {
-			s.closeWriter(writer)
+		if s.writer.IsOverwriting(g) {
+			s.writer.CloseSegments(func(open segment.Segment) bool { return open == g })
 		}
-		return s.overwriters[g] == nil
+		return !s.writer.IsOverwriting(g)
 	})
 	if !isClosed {
 		return fmt.Errorf("a write to %s has not returned for %v", g.Path(), overwriterTimeout)
@@ -105,9 +105,7 @@ func (s *Store) recordFileEnd(view extentView, end uint64) {
 
 // trimUnlessOpen is trimSegment for a caller that makes no use of an open segment.
 func (s *Store) trimUnlessOpen(g segment.Segment) error {
-	var isOpen bool
-	s.withMutex(func() { isOpen = s.overwriters[g] != nil })
-	if isOpen {
+	if s.writer.IsOverwriting(g) {
 		return nil
 	}
 	return s.trimSegment(g)
@@ -115,16 +113,10 @@ func (s *Store) trimUnlessOpen(g segment.Segment) error {
 
 // trimOverwriters ends the open segments on d that have unwritten space.
 func (s *Store) trimOverwriters(d *disk.Disk) {
-	var segments []segment.Segment
-	// A file of zeros that was deleted keeps its space until its task wakes.
-	s.update(func() {
-		for _, writer := range s.writers {
-			if writer.spare.Disk == d {
-				segments = append(segments, writer.extent.segment)
-			}
+	s.writer.WakePrewriting()
+	for _, g := range s.writer.ListOverwriters() {
+		if g.Disk == d {
+			_ = s.trimSegment(g) // Indexing repeats it.
 		}
-	})
-	for _, g := range segments {
-		_ = s.trimSegment(g) // Indexing repeats it.
 	}
 }

@@ -29,10 +29,10 @@ var _ = registerMutants([]mutant{
 		{"storage/disk/pins.go", "p.counts[segmentID] > 0", "false"},
 	}},
 	{"R17", "A segment is overwritten before it has durably lost its name", testID{"internal/storage", "TestPowerLossGivesNoOldNameToNewContent"}, []edit{
-		{"storage/spares.go", ", d.Bind(diskqueue.Archive).SyncDirectory(retired[0].Segment.Directory()))", ")\n\t\t_ = diskqueue.Archive"},
+		{"storage/logwriter/spares.go", ", d.Bind(diskqueue.Archive).SyncDirectory(retired[0].Segment.Directory()))", ")\n\t\t_ = diskqueue.Archive"},
 	}},
 	{"R17", "The first recycled segment precedes the identity's new version", testID{"internal/storage", "TestIdentityHasVersion2BeforeTheFirstPack"}, []edit{
-		{"storage/spares.go", "s.disks.EnableRecycling(d), ", ""},
+		{"storage/logwriter/spares.go", "w.Disks.EnableRecycling(d), ", ""},
 	}},
 	{"R15", "A spare file is used before its footer is durable", testID{"internal/storage", "TestTornOverwriteRecoversLikeATornAppend"}, []edit{
 		{"storage/segment/spare.go", "return w.Spare.Disk.TrackWrite(diskqueue.Archive, 0, file.Sync)", "return nil"},

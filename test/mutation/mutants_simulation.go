@@ -14,19 +14,21 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.IsPinned"},
 	}},
 	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
-		{"storage/write.go", "	if err := filesystem.WriteAndSync(", `	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && s.disks.HasLostDisk() {
-		if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
+		{"storage/logwriter/writer.go", "	Owner   Owner\n", "	Owner   Owner\n	HasFinalLog func() bool\n"},
+		{"storage/store.go", "Owner: logwriter.Owner{", "HasFinalLog: func() bool { return len(s.finalLengths) > 0 }, Owner: logwriter.Owner{"},
+		{"storage/logwriter/segment.go", "	if err := filesystem.WriteAndSync(", `	if !isNew && w.HasFinalLog() && w.Disks.HasReplacedDisk() {
+		if err := o.file.WriteBuffers(buffers, int64(o.end-o.Start)); err != nil {
 			return err
 		}
-		s.runtime.Go(func() {
-			if file, err := s.config.FileSystem.Open(e.segment.Path(), 0); err == nil {
+		w.Runtime.Go(func() {
+			if file, err := o.Disk.FileSystem.Open(o.Path(), 0); err == nil {
 				_, _ = file.Sync(), file.Close()
 			}
 		})
 		return nil
 	}
 	if err := filesystem.WriteAndSync(`},
-		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasLostDisk() bool { return len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
+		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasReplacedDisk() bool { return s.config.FormatEmpty && len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
 	}},
 	{"R14", "The simulation notices a format that does not record the loss of the replaced disk", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
 		{"storage/disk/identity.go", "isReplaced && !d.isPresent()", "false && isReplaced && !d.isPresent()"},

@@ -17,7 +17,7 @@ var _ = registerMutants([]mutant{
 		{"storage/overwrite.go", "err := s.trimSegment(r.view.Segment); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"R5", "A segment with a failed write is recycled", testID{"internal/storage", "TestSegmentWithAFailedWriteIsNotRecycled"}, []edit{
-		{"storage/spares.go", "hasFailed || !isSuitable", "hasFailed && false || !isSuitable"},
+		{"storage/logwriter/spares.go", "hasFailed || !isSuitable", "hasFailed && false || !isSuitable"},
 	}},
 	{"R14", "A segment with another stamp is not scanned", testID{"internal/storage", "TestSegmentThatWasClosedDuringItsBackupIsDamaged"}, []edit{
 		{"storage/filecheck.go", " && e.stamp == stamp", ""},
@@ -44,7 +44,7 @@ var _ = registerMutants([]mutant{
 		{"storage/catalog.go", "s.readDueStamp(e)", "e.stampState = stampRecorded"},
 	}},
 	{"R12", "Recovery does not scan the rest of a cataloged segment", testID{"internal/storage", "TestRecoveryIndexesTheRestOfAnySegment"}, []edit{
-		{"storage/recover.go", "return !isOpen && ", "return !isOpen && len(files.Indexes) == 0 && "},
+		{"storage/recover.go", "return !s.writer.IsOpen(files.Segment) && ", "return !s.writer.IsOpen(files.Segment) && len(files.Indexes) == 0 && "},
 	}},
 	{"R17", "A verification adopts no file", nameScript("TestVerifyAdoptsAPackThatIsCopiedIntoARunningServer"), []edit{
 		{"server/loss.go", "s.config.Store.AdoptFiles(s.epochs.View().History.FinalLengths())", ""},

@@ -6,7 +6,8 @@ var _ = registerMutants([]mutant{
 		{"base/filesystem/durable.go", "return file.Sync()", "if file.Sync() != nil { return file.Sync() }; return nil"},
 	}},
 	{"R5", "A file is written again after an error", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
-		{"storage/write.go", "= true\n\t\t\t}\n\t\t\ts.closeWriter(writer)", "= true\n\t\t\t}"},
+		{"storage/logwriter/append.go", "open.isClosing, open.hasFailedWrite = true, true", "open.isWriting = false"},
+		{"storage/logwriter/append.go", "w.withOwnerMutex(func() { w.finishClose(open) })", ""},
 	}},
 	{"R5", "A record is acknowledged from the file whose sync failed", nameScript("TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError"), []edit{
 		{"base/filesystem/durable.go", "return file.Sync()", "_ = file.Sync(); return nil"},

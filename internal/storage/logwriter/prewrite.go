@@ -1,4 +1,4 @@
-package storage
+package logwriter
 
 import (
 	"math"
@@ -29,43 +29,42 @@ const (
 	prewriteIdleInterval = 5 * time.Second
 )
 
-// recordLiveWrite follows a write of writer, and starts or continues a file of zeros. It needs the mutex.
-func (s *Store) recordLiveWrite(writer *segmentWriter, sizeBytes uint64) {
-	state := &s.spares
+// recordLiveWrite follows a write to d, and starts or continues a file of zeros. It needs the mutex.
+func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
+	state := &w.spares
 	state.liveBytes += sizeBytes
-	capacityBytes := s.computeSpareCapacity()
+	capacityBytes := w.computeSpareCapacity()
 	if state.liveBytes < max(state.prewriteDueBytes, capacityBytes/firstPrewriteDivisor) {
 		return
 	}
 	if state.isPrewriting {
 		state.prewriteDueBytes = math.MaxUint64
-		s.changed.Broadcast()
+		w.changed.Broadcast()
 		return
 	}
 	state.prewriteDueBytes = state.liveBytes + capacityBytes/firstPrewriteDivisor
-	if s.disks.SpareBytes() > 0 {
+	if w.Disks.SpareBytes() > 0 {
 		return
 	}
 	// The short files after a start count as one segment in the choice of a disk.
-	d := writer.extent.segment.Disk
 	if shortBytes := capacityBytes/minPrewriteDivisor + state.liveBytes/prewriteGrowthDivisor; shortBytes < capacityBytes {
 		capacityBytes = shortBytes
 	} else {
-		d = s.disks.Select(capacityBytes)
+		d = w.Disks.Select(capacityBytes)
 	}
 	if d == nil || d.IsInMemory() {
 		return
 	}
-	if spare := segment.NewSpare(s.runtime, d, capacityBytes, true); spare.Register(0) {
+	if spare := segment.NewSpare(w.Runtime, d, capacityBytes, true); spare.Register(0) {
 		state.isPrewriting = true
-		pacer := &prewritePacer{store: s, spare: spare, sampleTime: s.runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
-		s.tasks.Start(pacer.writeZeros)
+		pacer := &prewritePacer{writer: w, spare: spare, sampleTime: w.Runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
+		w.Tasks.Start(pacer.writeZeros)
 	}
 }
 
 // prewritePacer writes one file of zeros with the bandwidth that the live log cannot use.
 type prewritePacer struct {
-	store             *Store
+	writer            *Writer
 	spare             disk.Spare
 	chunkStartTime    time.Time
 	meanChunkDuration time.Duration
@@ -78,51 +77,56 @@ type prewritePacer struct {
 }
 
 func (p *prewritePacer) writeZeros() {
-	s := p.store
+	w := p.writer
 	err := segment.SpareWriter{Spare: p.spare, AwaitTurn: p.awaitTurn}.WriteZeros()
-	s.finishSpare(p.spare, err)
-	s.withMutex(func() {
-		s.spares.isPrewriting = false
-		s.spares.prewriteDueBytes = s.spares.liveBytes
+	w.finishSpare(p.spare, err)
+	w.withMutex(func() {
+		w.spares.isPrewriting = false
+		w.spares.prewriteDueBytes = w.spares.liveBytes
 		if err != nil {
-			s.spares.prewriteDueBytes += p.spare.CapacityBytes
+			w.spares.prewriteDueBytes += p.spare.CapacityBytes
 		}
 	})
 }
 
 // awaitTurn admits the first chunk at once, which measures the disk.
 func (p *prewritePacer) awaitTurn(sizeBytes uint64) error {
-	s := p.store
+	w := p.writer
 	if sizeBytes > 0 {
-		duration := min(s.runtime.Now().Sub(p.chunkStartTime).Abs(), time.Second)
+		duration := min(w.Runtime.Now().Sub(p.chunkStartTime).Abs(), time.Second)
 		p.meanChunkDuration += (duration - p.meanChunkDuration) / time.Duration(min(8, sizeBytes/segment.SpareChunkBytes))
-		isRunning := s.tasks.Sleep((prewriteTimeDivisor - 1) * duration)
+		isRunning := w.Tasks.Sleep((prewriteTimeDivisor - 1) * duration)
 		p.awaitLiveBytes(sizeBytes)
 		for waited := time.Duration(0); isRunning && waited < prewriteProbeInterval && !p.hasSpareBandwidth(); waited += prewritePollInterval {
-			isRunning = s.tasks.Sleep(prewritePollInterval)
+			isRunning = w.Tasks.Sleep(prewritePollInterval)
 		}
 	}
-	if s.disks.SpareBytes() > p.spare.CapacityBytes {
+	if w.Disks.SpareBytes() > p.spare.CapacityBytes {
 		return errSpareReleased // The archiver has freed segments.
 	}
-	p.chunkStartTime = s.runtime.Now()
-	return s.checkSpare(p.spare, sizeBytes)
+	p.chunkStartTime = w.Runtime.Now()
+	return w.checkSpare(p.spare, sizeBytes)
 }
 
 // awaitLiveBytes waits until the live log has grown enough for the next chunk, or the file is abandoned.
 func (p *prewritePacer) awaitLiveBytes(sizeBytes uint64) {
-	s := p.store
+	w := p.writer
 	chunkLiveBytes := uint64(math.Round(segment.SpareChunkBytes / zerosPerLiveByte))
-	s.withMutex(func() {
+	w.withMutex(func() {
 		// The credit covers one of the largest batches. A time without spare bandwidth earns no later burst of zeros.
 		const maxCreditBytes = 8 << 20
-		p.paidBytes = max(p.paidBytes, s.spares.liveBytes-min(s.spares.liveBytes, maxCreditBytes)) + chunkLiveBytes
-		s.spares.prewriteDueBytes = p.paidBytes
+		p.paidBytes = max(p.paidBytes, w.spares.liveBytes-min(w.spares.liveBytes, maxCreditBytes)) + chunkLiveBytes
+		w.spares.prewriteDueBytes = p.paidBytes
 	})
-	mayContinue := func() bool { return s.spares.liveBytes >= p.paidBytes || s.checkSpare(p.spare, sizeBytes) != nil }
-	for !s.waitUntil(prewriteIdleInterval, mayContinue) {
-	}
+	mayContinue := func() bool { return w.spares.liveBytes >= p.paidBytes || w.checkSpare(p.spare, sizeBytes) != nil }
+	w.withMutex(func() {
+		for !w.changed.WaitUntil(w.Runtime, &w.mutex, prewriteIdleInterval, mayContinue) {
+		}
+	})
 }
+
+// WakePrewriting must follow Config.Tasks.Stop. It also makes a file of zeros that was deleted release its space.
+func (w *Writer) WakePrewriting() { w.withMutex(w.changed.Broadcast) }
 
 func (p *prewritePacer) hasSpareBandwidth() bool {
 	return p.measureLiveRate()*p.meanChunkDuration.Seconds() < segment.SpareChunkBytes/liveRateDivisor
@@ -130,10 +134,10 @@ func (p *prewritePacer) hasSpareBandwidth() bool {
 
 func (p *prewritePacer) measureLiveRate() float64 {
 	const minSampleDuration = 50 * time.Millisecond
-	now := p.store.runtime.Now()
+	now := p.writer.Runtime.Now()
 	if elapsed := now.Sub(p.sampleTime).Abs(); elapsed >= minSampleDuration {
 		var liveBytes uint64
-		p.store.withMutex(func() { liveBytes = p.store.spares.liveBytes })
+		p.writer.withMutex(func() { liveBytes = p.writer.spares.liveBytes })
 		p.liveRate = float64(liveBytes-p.sampleBytes) / elapsed.Seconds()
 		p.sampleTime = now
 		p.sampleBytes = liveBytes
