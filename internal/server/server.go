@@ -77,9 +77,9 @@ type Server struct {
 	epochWaiters epochWaiters
 	routes       map[protocol.Type]route
 
-	registry       *stats.CountingRegistry
-	appends, reads stats.Operations
-	logWrites      stats.DiskTimer
+	registry              *stats.CountingRegistry
+	appends, reads        stats.Operations
+	logWrites, markWrites stats.DiskTimer
 }
 
 // New recovers the store and returns a server that is not a member of any epoch.
@@ -97,7 +97,7 @@ func New(config Config) (*Server, error) {
 	s.epochs, err = epoch.Open(epoch.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation, Sizes: config.Sizes, BundleEpochCount: config.BundleEpochCount,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
-		Registry: s.registry, Store: config.Store, Topology: s.topology, LogWrites: &s.logWrites,
+		Registry: s.registry, Store: config.Store, Topology: s.topology, LogWrites: &s.logWrites, MarkWrites: &s.markWrites,
 		IngestLimit: func() *uint64 { return s.manager.IngestLimit() },
 	})
 	if err != nil {
@@ -119,7 +119,7 @@ func New(config Config) (*Server, error) {
 	s.manager = manager.New(manager.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
-		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
+		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites, MarkWrites: &s.markWrites,
 		ListWaiverChanges: s.waivers.ListChanges,
 		Handovers:         s.handovers, LastAcceptTime: s.transport.LastAcceptTime, ReportDelayedCommit: s.transport.Congestion.ReportDelayedCommit,
 	})

@@ -122,6 +122,7 @@ func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, complet
 
 // recoverLogs examines the logs on disks that are not Indexed up to their length in completeLengths.
 func (s *Store) recoverLogs(handle *catalog.Handle, disks []*disk.Disk, completeLengths map[cluster.EpochID]uint64) {
+	s.marks.Load(disks)
 	directories := map[cluster.EpochID][]*disk.Disk{}
 	s.withMutex(func() {
 		for log := range s.logs {

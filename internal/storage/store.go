@@ -50,6 +50,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
+	"github.com/rivenmoor/chainstore/internal/storage/mark"
 	"github.com/rivenmoor/chainstore/internal/storage/metadata"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/storage/task"
@@ -109,6 +110,7 @@ type Store struct {
 	disks   *disk.Set
 	catalog *catalog.Manager
 	writer  *logwriter.Writer
+	marks   *mark.Set
 
 	files                         *segment.FileCache
 	runs                          *runCache
@@ -185,6 +187,7 @@ func Open(config Config) (*Store, error) {
 		Owner: logwriter.Owner{Mutex: &s.mutex, LockLog: s.lockLogForAppend, OnGrowth: s.applyGrowth, OnClose: s.applyClose},
 	})
 	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
+	s.marks = mark.NewSet(mark.Config{Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks})
 	s.catalog = catalog.NewManager(catalog.Config{
 		Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks, Open: config.OpenCatalog, Fill: s.fillCatalog,
 		Retain: func(handle *catalog.Handle) { s.retainBeforeMove(handle) },
@@ -211,6 +214,7 @@ func (s *Store) Close() error {
 	}
 	err := s.catalog.Close()
 	s.files.CloseAll()
+	s.marks.Close()
 	return errors.Join(err, s.disks.Close())
 }
 

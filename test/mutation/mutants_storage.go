@@ -13,7 +13,7 @@ var _ = registerMutants([]mutant{
 		{"base/filesystem/durable.go", "return file.Sync()", "_ = file.Sync(); return nil"},
 	}},
 	{"R5", "A failed write counts as durable", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
-		{"server/replication/writer.go", "if err == nil {", "if true {"},
+		{"server/replication/writer.go", "if err == nil {\n\t\t\tr.state.FinishSync", "if true {\n\t\t\tr.state.FinishSync"},
 	}},
 	{"R5", "A member keeps serving after a write error", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
 		{"server/epoch/tracker.go", "t.SealThrough(projection.Epoch)", ""},

@@ -17,6 +17,8 @@ const (
 	HandoverFormat = 3
 	// MirrorFormat added the off-site mirror and the failure timeout.
 	MirrorFormat = 4
+	// MarkFormat added the logs with persist marks, in the same release.
+	MarkFormat = MirrorFormat
 	// LatestFormat is the newest format that this release reads.
 	LatestFormat = MirrorFormat
 )

@@ -34,6 +34,8 @@ type Member struct {
 type Seal struct {
 	Epoch  uint64 `json:"epoch"`
 	Length uint64 `json:"length"`
+	// Mark is the highest persist mark that any server has reported, while the seal is provisional and that exceeds Length.
+	Mark uint64 `json:"mark,omitempty"`
 	// PendingMembers lists the members of Epoch that may hold a longer log. The seal is
 	// provisional while the list is not empty.
 	PendingMembers []string `json:"unheard,omitempty"`

@@ -46,8 +46,10 @@ const (
 	ImitableLog LogFormat = 1
 	// UnambiguousLog has no such payload.
 	UnambiguousLog LogFormat = 2
+	// MarkedLog is UnambiguousLog whose receipts follow a persist mark on every member, and no commit record.
+	MarkedLog LogFormat = 3
 	// LatestLogFormat is the newest format that this release reads and writes.
-	LatestLogFormat = UnambiguousLog
+	LatestLogFormat = MarkedLog
 )
 
 // LogFormat returns the format of the epoch's log. Proposers up to OldestSupportedRelease stated none.
@@ -64,3 +66,6 @@ func (c *Configuration) LogFormat() LogFormat {
 
 // MayHaveImitations reports whether a payload in the epoch's log may be a valid batch for its position.
 func (c *Configuration) MayHaveImitations() bool { return c.LogFormat() == ImitableLog }
+
+// HasMarks reports whether the members of the epoch write persist marks.
+func (c *Configuration) HasMarks() bool { return c.LogFormat() == MarkedLog }

@@ -28,8 +28,8 @@ type Config struct {
 	Registry registry.Registry
 	Store    Store
 	Topology Topology
-	// LogWrites times the writes of every replica.
-	LogWrites *stats.DiskTimer
+	// LogWrites times the batches of every replica, and MarkWrites their marks.
+	LogWrites, MarkWrites *stats.DiskTimer
 	// IngestLimit is that of replication.Config.
 	IngestLimit func() *uint64
 }
@@ -45,6 +45,9 @@ type Store interface {
 	Recover(finalLengths map[cluster.EpochID]uint64)
 	State(log cluster.EpochID) storage.LogState
 	Write(batches []*batch.Batch) error
+	WriteMark(log cluster.EpochID, offset uint64) error
+	FindMark(log cluster.EpochID) uint64
+	RemoveFinalMarks(isFinal func(cluster.EpochID) bool)
 	CloseSegments(log cluster.EpochID)
 	WakeArchiver()
 }

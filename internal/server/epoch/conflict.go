@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
@@ -16,15 +17,27 @@ func IsConflict(err error) bool {
 }
 
 // ListCommittedEpochs returns the numbers of those of projections in whose log this
-// server has seen a commit.
+// server has seen a commit, or a persist mark.
 func (t *Tracker) ListCommittedEpochs(projections []*cluster.Projection) (numbers []uint64) {
 	for _, projection := range projections {
 		replica := t.FindReplica(projection.ID())
-		if t.Store.State(projection.ID()).RecordedWatermark > 0 || replica != nil && replica.Watermark() > 0 {
+		if t.Store.State(projection.ID()).RecordedWatermark > 0 || replica != nil && replica.Watermark() > 0 || t.hasMark(projection) {
 			numbers = append(numbers, projection.Epoch)
 		}
 	}
 	return numbers
+}
+
+// hasMark reports whether the log of projection has a mark here, or a seal that stands for one. The marks are deleted once that is final.
+func (t *Tracker) hasMark(projection *cluster.Projection) bool {
+	if !projection.HasMarks() {
+		return false
+	}
+	// A mark is deleted only after the view with its final seal is published, so it is read first.
+	mark := t.Store.FindMark(projection.ID())
+	history := t.View().History
+	isMarked := func(seal cluster.Seal) bool { return seal.Epoch == projection.Epoch && seal.Mark > 0 }
+	return mark > 0 || history.VisibleLength(projection.ID(), 0) > 0 || slices.ContainsFunc(history.ProvisionalSeals(), isMarked)
 }
 
 // ReplaceBranch discards the epoch that contradicts replacement and all later ones, and

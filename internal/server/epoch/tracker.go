@@ -72,6 +72,7 @@ func Open(config Config) (*Tracker, error) {
 	t := &Tracker{Config: config, catchUpSignal: config.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
 	t.view.Store(&View{History: history, Projection: history.Latest()})
 	config.Store.SetImitationSource(t.mayHaveImitations)
+	config.Store.RemoveFinalMarks(history.IsFinal)
 	config.Store.Recover(history.FinalLengths())
 	return t, nil
 }
@@ -237,6 +238,7 @@ func (t *Tracker) publishView(history *cluster.History) *View {
 		}
 	}
 	t.view.Store(view)
+	t.Store.RemoveFinalMarks(history.IsFinal)
 	t.adopted.Broadcast()
 	return view
 }
@@ -247,6 +249,9 @@ func (t *Tracker) startReplica(projection *cluster.Projection) *replication.Repl
 		Runtime: t.Runtime, Network: t.Network, Logger: t.Logger,
 		WriteBatches: func(batches []*batch.Batch) error {
 			return t.LogWrites.Measure(t.Runtime, func() error { return t.Store.Write(batches) })
+		},
+		WriteMark: func(offset uint64) error {
+			return t.MarkWrites.Measure(t.Runtime, func() error { return t.Store.WriteMark(projection.ID(), offset) })
 		},
 		OnFailure: func(err error) {
 			t.Logger.Error("log write failed", "epoch", projection.Epoch, "error", err)

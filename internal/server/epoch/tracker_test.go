@@ -26,6 +26,7 @@ func (*fakeStore) LoadProjectionFile(uint64) (bundle, entry []byte) { return nil
 func (*fakeStore) SetImitationSource(func(cluster.EpochID) bool)    {}
 func (*fakeStore) Recover(map[cluster.EpochID]uint64)               {}
 func (*fakeStore) CloseSegments(cluster.EpochID)                    {}
+func (*fakeStore) RemoveFinalMarks(func(cluster.EpochID) bool)      {}
 func (*fakeStore) WakeArchiver()                                    {}
 func (s *fakeStore) PutProjection(uint64, []byte) error             { return s.putError }
 

@@ -36,8 +36,8 @@ type Config struct {
 	Handovers Handovers
 	// ListWaiverChanges is waiver.Tracker.ListChanges.
 	ListWaiverChanges func(history *cluster.History) []cluster.Waiver
-	// LogWrites has the timing of the replicas' writes.
-	LogWrites *stats.DiskTimer
+	// LogWrites has the timing of the replicas' batches, and MarkWrites that of their marks.
+	LogWrites, MarkWrites *stats.DiskTimer
 	// LastAcceptTime returns when the server last accepted a connection.
 	LastAcceptTime func() time.Time
 	// ReportDelayedCommit is called at each tick while a commit waits for this server's transfer. It must not block.
@@ -55,6 +55,7 @@ type Store interface {
 	Probe() error
 	StartProbes()
 	State(log cluster.EpochID) storage.LogState
+	FindMark(log cluster.EpochID) uint64
 	VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error)
 	ListFragments(log cluster.EpochID, bounds rangeset.Range, excluded rangeset.Set) ([]protocol.Fragment, error)
 	ListInvalidRanges() []protocol.LogRange

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,11 +48,13 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		return latency
 	}
 	snapshot, health, writes, probes := m.Topology.Snapshot(), m.Store.Health(), m.LogWrites.Activity(), m.probes.Activity()
+	marks := m.MarkWrites.Activity()
+	failedAt := slices.MaxFunc([]time.Time{writes.FailedAt, marks.FailedAt}, time.Time.Compare)
 	heartbeat := protocol.Heartbeat{
 		ClusterID: m.ClusterID, Chain: snapshot.Chain.ID, Name: m.Name, Incarnation: m.Incarnation,
 		MapVersion: snapshot.Map.Version, Epoch: view.Projection.ID(), IsServing: view.IsServing(),
 		DiskLatency:  measureLatency(probes),
-		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || health.LacksLogDisk || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
+		HasFailed:    isWithin(failedAt, failureLifetime) || health.LacksLogDisk || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
 		HasAllDisks:  health.HasAllDisks && health.IsCatalogReady && !m.isRereading.Load(),
 		MissingBytes: m.Repairer.FindDeficit(view).ReportMissingBytes(),
@@ -66,10 +69,13 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		if writes.RunningSince.IsZero() || view.Replica.IsWriting() {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
-	} else if !writes.RunningSince.IsZero() {
+		if marks.RunningSince.IsZero() || view.Replica.IsMarking() {
+			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(marks))
+		}
+	} else if !writes.RunningSince.IsZero() || !marks.RunningSince.IsZero() {
 		// Probation waits for the last log write. After a successful test write, a chain that lacks a second member still admits this server.
 		if !heartbeat.IsProbeValid {
-			heartbeat.DiskLatency = max(heartbeat.DiskLatency, m.monitor.MeasureSince(writes.RunningSince))
+			heartbeat.DiskLatency = max(heartbeat.DiskLatency, m.monitor.MeasureSince(writes.RunningSince), m.monitor.MeasureSince(marks.RunningSince))
 		}
 		heartbeat.IsProbeValid = false
 	}

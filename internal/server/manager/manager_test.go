@@ -105,7 +105,7 @@ func newFixture(t *testing.T, memberNames []string, peers ...*topology.Peer) *fi
 	f.manager = New(Config{
 		LastAcceptTime: time.Now,
 		ClusterID:      servertest.ClusterID, Name: "a", Runtime: servertest.NewTaskGroup(t), Logger: servertest.Logger,
-		Store: &f.store, Topology: &f.topology, Epochs: &f.epochs, Repairer: fakeRepairer{}, LogWrites: &stats.DiskTimer{},
+		Store: &f.store, Topology: &f.topology, Epochs: &f.epochs, Repairer: fakeRepairer{}, LogWrites: &stats.DiskTimer{}, MarkWrites: &stats.DiskTimer{},
 		ListWaiverChanges: func(*cluster.History) []cluster.Waiver { return nil },
 		Handovers:         handover.NewCoordinator(handover.Config{Runtime: platform.System{}, Topology: &f.topology}),
 	})
@@ -202,3 +202,5 @@ func TestHandoverNeedsFinalSeals(t *testing.T) {
 		t.Errorf("grants behind a provisional seal = %v, expected none", actual)
 	}
 }
+
+func (*fakeStore) FindMark(cluster.EpochID) uint64 { return 0 }

@@ -24,14 +24,19 @@ func (m *Manager) checkMapFormat(name string, mapFormat int) error {
 	return m.Topology.Snapshot().Map.CheckReaderFormat(name, mapFormat)
 }
 
-// checkLogFormats refuses to report on a log whose evidence of a commit this release may overlook.
-func checkLogFormats(view *epoch.View, logs []cluster.EpochID) error {
-	for _, log := range logs {
+// checkLogFormats refuses to report on a log whose evidence of a commit this release or the proposer's may overlook.
+// This server can have adopted an epoch with marks before the map that excludes such a proposer.
+func checkLogFormats(view *epoch.View, request protocol.SealRequest) error {
+	for _, log := range request.Logs {
 		if !view.History.Contains(log) {
 			continue
 		}
-		if format := view.History.Find(log.Number).LogFormat(); format > cluster.LatestLogFormat {
+		format := view.History.Find(log.Number).LogFormat()
+		if format > cluster.LatestLogFormat {
 			return fmt.Errorf("epoch %d has log_format=%d, expected at most %d: upgrade this server", log.Number, format, cluster.LatestLogFormat)
+		}
+		if format == cluster.MarkedLog && request.MapFormat < cluster.MarkFormat {
+			return fmt.Errorf("epoch %d has log_format=%d, whose marks the proposer would ignore: upgrade it", log.Number, format)
 		}
 	}
 	return nil

@@ -48,8 +48,23 @@ func TestLogOfAnUnknownFormatIsNotReported(t *testing.T) {
 			f := newFixture(t, []string{"a", "b"})
 			projection := f.epochs.view.Projection
 			projection.StatedLogFormat = format
-			_, err := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: projection.ID(), Logs: []cluster.EpochID{projection.ID()}})
+			_, err := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: projection.ID(), MapFormat: cluster.LatestFormat, Logs: []cluster.EpochID{projection.ID()}})
 			if isRefused := err != nil && strings.Contains(err.Error(), "log_format"); isRefused != (format > cluster.LatestLogFormat) {
+				t.Errorf("log_format=%d: error = %v", format, err)
+			}
+		})
+	}
+}
+
+func TestLogWithMarksIsNotReportedToAnEarlierRelease(t *testing.T) {
+	for _, format := range []cluster.LogFormat{cluster.UnambiguousLog, cluster.MarkedLog} {
+		servertest.RunCase(t, "seal", func(t *testing.T) {
+			f := newFixture(t, []string{"a", "b"})
+			f.topology.Snapshot().Map.MinimumFormat = 0
+			projection := f.epochs.view.Projection
+			projection.StatedLogFormat = format
+			_, err := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: projection.ID(), Logs: []cluster.EpochID{projection.ID()}})
+			if isRefused := err != nil; isRefused != (format == cluster.MarkedLog) {
 				t.Errorf("log_format=%d: error = %v", format, err)
 			}
 		})

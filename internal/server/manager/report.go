@@ -26,7 +26,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.SealResponse{}, err
 	}
-	if err := cmp.Or(m.checkMapFormat("the proposer", request.MapFormat), checkLogFormats(view, request.Logs)); err != nil {
+	if err := cmp.Or(m.checkMapFormat("the proposer", request.MapFormat), checkLogFormats(view, request)); err != nil {
 		return protocol.SealResponse{}, err
 	}
 	if view.History.Length() > request.Epoch.Number || view.History.Contradicts(request.Epoch) {
@@ -88,7 +88,7 @@ func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
 		return protocol.LogReport{}, fmt.Errorf("a write has not returned for %v", writerTimeout)
 	}
 	state := store.State(log)
-	report := protocol.LogReport{Watermark: state.RecordedWatermark}
+	report := protocol.LogReport{Watermark: state.RecordedWatermark, Mark: store.FindMark(log)}
 	if replica != nil {
 		report.Watermark = max(report.Watermark, replica.Watermark())
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	Sizes
 	// WriteBatches returns once batches are synced and indexed.
 	WriteBatches func(batches []*batch.Batch) error
+	// WriteMark returns once offset is the synced persist mark. It is called only if the log has marks, and may overlap WriteBatches.
+	WriteMark func(offset uint64) error
 	// IngestLimit returns the bytes per second that the head may log, or nil for no limit. It must not block, and may be nil.
 	IngestLimit func() *uint64
 	// OnFailure must seal the replica. It is called when the log cannot continue.
@@ -70,22 +72,25 @@ type pendingBatch struct {
 type Replica struct {
 	Config
 	// Batcher takes the writes of the head, and is nil on the other members.
-	Batcher      *batcher.Batcher
-	position     commit.Position
-	dialer       link.Dialer
-	writerSignal platform.Signal
-	groups       groupSizer
+	Batcher  *batcher.Batcher
+	position commit.Position
+	dialer   link.Dialer
+	groups   groupSizer
 	// These repeat state, for readers without mutex.
 	watermark, recordedWatermark atomic.Uint64
 	isSealed                     atomic.Bool
 
 	mutex sync.Mutex
 	// changed is broadcast on commit, on sealing, and when the writer stops.
-	changed   platform.Condition
-	state     *commit.State
-	window    []pendingBatch
-	timing    Timing
-	isWriting bool
+	changed platform.Condition
+	state   *commit.State
+	window  []pendingBatch
+	timing  Timing
+	// idleWriters wakes the tasks of runWriter that have no work.
+	idleWriters                          []platform.Signal
+	isWriting, isMarking, hasWriteFailed bool
+	// markDuration is that of the last mark.
+	markDuration time.Duration
 
 	successor   link.Sender
 	predecessor *link.Receiver
@@ -100,7 +105,7 @@ func Start(config Config) *Replica {
 	members := config.Projection.Members
 	position := commit.Position{Index: config.Index, MemberCount: len(members), HasRepairingMember: members[len(members)-1] != config.Projection.Tail()}
 	r := &Replica{
-		Config: config, position: position, state: commit.NewState(position), writerSignal: config.Runtime.NewSignal(),
+		Config: config, position: position, state: commit.NewState(position, config.Projection.HasMarks()),
 		dialer:    link.Dialer{Runtime: config.Runtime, Network: config.Network, Epoch: config.Projection.ID()},
 		successor: link.Sender{PieceBytes: config.PieceBytes}, memberConns: make([]*transport.Conn, config.Index),
 	}
@@ -119,6 +124,9 @@ func Start(config Config) *Replica {
 		r.Runtime.Go(func() { r.keepStream(members[len(members)-1], r.streamDirect) })
 	}
 	r.Runtime.Go(r.runWriter)
+	if r.Projection.HasMarks() {
+		r.Runtime.Go(r.runWriter)
+	}
 	if !position.IsLast() {
 		r.Runtime.Go(func() { r.keepStream(members[r.Index+1], r.streamDownstream) })
 	}
@@ -159,9 +167,11 @@ func (r *Replica) Seal() {
 		link.ReplaceConn(&r.memberConns[index], nil)
 	}
 	r.changed.Broadcast()
+	for _, signal := range r.idleWriters {
+		signal.Notify()
+	}
 	r.mutex.Unlock()
 
-	r.writerSignal.Notify()
 	if r.IsHead() {
 		r.Batcher.FailWrites()
 	}
@@ -236,7 +246,7 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 	}
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
 	r.successor.SendBytes(storage, len(accepted.Bytes))
-	r.writerSignal.Notify()
+	r.wakeWriter()
 }
 
 // headLog implements batcher.Log.

@@ -97,7 +97,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 	var resolution Resolution
 	for index, seal := range ListOpenSeals(history) {
 		var held, corrupt, ambiguous rangeset.Set
-		hasWitness := false
+		hasWitness, mark := false, seal.Mark
 		heard := map[string]rangeset.Set{}
 		epoch := history.Find(seal.Epoch)
 		for _, report := range reports {
@@ -105,6 +105,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
 			ambiguous = ambiguous.Union(log.Ambiguous)
 			seal.Length = max(seal.Length, log.Watermark)
+			mark = max(mark, log.Mark)
 			if report.HasAllDisks {
 				heard[report.Name] = addFragments(log.Held, log.Fragments)
 			}
@@ -124,11 +125,17 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			if hasWitness {
 				seal.PendingMembers, seal.BeyondGap, seal.EmptiedMembers = nil, nil, nil
 			} else if seal.IsFinal() {
-				// No further copy can appear, so the log now extends across the corrupt batches, and those that may be payload bytes.
-				corrupt = findCorruptRanges(epoch, chain, reports, index).Union(ambiguous).Subtract(held)
+				// No further copy can appear, so the log now extends across the corrupt batches, those that may be
+				// payload bytes, and all that a member has marked as synced: any of them may have a receipt.
+				corrupt = findCorruptRanges(epoch, chain, reports, index).Union(ambiguous).Add(rangeset.Range{End: mark}).Subtract(held)
 				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
 				seal.Length = extension.End
 			}
+		}
+		// A server that is heard or lost does not report again.
+		seal.Mark = 0
+		if !seal.IsFinal() && mark > seal.Length {
+			seal.Mark = mark
 		}
 		resolution.Seals = append(resolution.Seals, seal)
 		resolution.Extensions = append(resolution.Extensions, extension)

@@ -128,6 +128,8 @@ type LogReport struct {
 	// Held is verified and synced.
 	Held      rangeset.Set `json:"held,omitempty"`
 	Watermark uint64       `json:"watermark"`
+	// Mark is the server's highest persist mark. Unlike Watermark it says nothing of the other members.
+	Mark uint64 `json:"mark,omitempty"`
 	// IsWitness is true if the log's epoch names this process, and it still holds
 	// everything that it synced above its in-memory watermark. One such report
 	// makes a seal final.

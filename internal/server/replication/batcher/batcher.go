@@ -83,6 +83,8 @@ type Batcher struct {
 	uncommittedBytes uint64
 	// unrecorded holds the committed batches with writes whose commit is not recorded.
 	unrecorded []pendingBatch
+	// committedWritesEnd is the end of the last committed batch with writes.
+	committedWritesEnd uint64
 	// largeBatchCount counts the batches of window that came from largeWrites.
 	largeBatchCount int
 
@@ -140,6 +142,7 @@ func (b *Batcher) Commit(watermark, recordedWatermark uint64, now time.Time) Rec
 		b.observeCommit(&b.window[count], now)
 		if b.window[count].queue != nil {
 			b.unrecorded = append(b.unrecorded, b.window[count])
+			b.committedWritesEnd = b.window[count].Range().End
 		}
 	}
 	b.window = slices.Delete(b.window, 0, count)

@@ -33,6 +33,9 @@ const (
 	// It first waits up to receiptDrainTimeout for earlier receipts, whose commit record would otherwise follow it.
 	slowCommitDuration  = 5 * time.Second
 	receiptDrainTimeout = 500 * time.Millisecond
+	// In a log with marks, no receipt waits for the commit record. After watermarkDelay without a commit the head
+	// still logs one, because a restarted lone survivor serves only what lies below a logged watermark.
+	watermarkDelay = 20 * time.Millisecond
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
 )
@@ -95,7 +98,7 @@ type builderStep struct {
 	small, large, canceled []Write
 	// timeout bounds the wait that follows a step without writes.
 	timeout time.Duration
-	// isCommitRecordDue means that receipts wait for a watermark that is in no batch header yet.
+	// isCommitRecordDue means that a batch must now log the watermark, also if it has no write.
 	isCommitRecordDue bool
 }
 
@@ -135,7 +138,7 @@ func (b *builder) planStep(now time.Time) builderStep {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writers.advance(now)
-	step := builderStep{timeout: platform.NoTimeout, isCommitRecordDue: b.isCommitRecordDue()}
+	step := b.planCommitRecord(now)
 	if b.smallWrites.countWrites()+b.largeWrites.countWrites() == 0 {
 		return step
 	}
@@ -162,9 +165,16 @@ func (b *builder) planStep(now time.Time) builderStep {
 	return step
 }
 
-// isCommitRecordDue reports whether a committed write lies above the watermark of every batch header. The caller holds mutex.
-func (b *builder) isCommitRecordDue() bool {
-	return len(b.unrecorded) > 0 && b.unrecorded[len(b.unrecorded)-1].Offset >= b.loggedWatermark
+// planCommitRecord returns the step of a head without queued writes. A commit record follows
+// each committed write that lies above the watermark of every batch header. The caller holds mutex.
+func (b *builder) planCommitRecord(now time.Time) builderStep {
+	if b.committedWritesEnd <= b.loggedWatermark {
+		return builderStep{timeout: platform.NoTimeout}
+	}
+	if delay := watermarkDelay - now.Sub(b.pendingSince).Abs(); delay > 0 && b.config.Projection.HasMarks() {
+		return builderStep{timeout: delay}
+	}
+	return builderStep{timeout: platform.NoTimeout, isCommitRecordDue: true}
 }
 
 func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {

@@ -9,9 +9,9 @@
 // times, and either path can commit. The head omits its durable offset from the chain only while the
 // direct paths deliver watermarks in time. See journal/direct-offsets.md.
 //
-// A commit is recorded once every member has synced a later batch header whose watermark covers it.
-// Without that header, recovery cannot distinguish damage to the batch from a torn write, and may end
-// the log before it. So no receipt and no other answer may rest on a commit that is not recorded.
+// Recovery cannot distinguish damage to the last batch from a torn write, and would end the log before it. So no receipt
+// and no other answer may rest on a commit that is not recorded. In a log with persist marks every commit is: an offset
+// is durable only once its mark is synced. In other logs every member must have synced a later batch header whose watermark covers it.
 package commit
 
 import (
@@ -79,13 +79,14 @@ type uncommittedBatch struct{ offset, watermark uint64 }
 
 // State is one member's knowledge of its epoch's log. It is not safe for concurrent use.
 //
-// Invariant: recorded <= watermark <= durable <= received, and batches covers [watermark, received).
+// Invariant: recorded <= watermark <= durable <= synced <= received, and batches covers [watermark, received).
 // Once it is sealed, the watermark never moves and no action follows.
 type State struct {
-	position                               Position
-	recorded, watermark, durable, received uint64
-	batches                                []uncommittedBatch
-	isSealed                               bool
+	position                                       Position
+	hasMarks                                       bool
+	recorded, watermark, durable, synced, received uint64
+	batches                                        []uncommittedBatch
+	isSealed                                       bool
 
 	// upstreamDurable is durable on every predecessor.
 	upstreamDurable uint64
@@ -103,8 +104,8 @@ type State struct {
 }
 
 // NewState returns the state of an empty log.
-func NewState(position Position) *State {
-	s := &State{position: position}
+func NewState(position Position, hasMarks bool) *State {
+	s := &State{position: position, hasMarks: hasMarks}
 	if position.IsHead() {
 		s.upstreamDurable = math.MaxUint64
 	}
@@ -117,7 +118,10 @@ func NewState(position Position) *State {
 // Received returns the end of the last accepted batch.
 func (s *State) Received() uint64 { return s.received }
 
-// Durable returns the offset below which this member has synced the log.
+// Synced returns the offset below which this member has synced the log.
+func (s *State) Synced() uint64 { return s.synced }
+
+// Durable returns the offset that this member reports: its synced mark, or Synced in a log without marks.
 func (s *State) Durable() uint64 { return s.durable }
 
 // Watermark returns the offset below which every member is known to have synced the log.
@@ -149,10 +153,21 @@ func (s *State) AcceptBatch(logRange rangeset.Range, headerWatermark uint64) {
 
 // FinishSync reports that this member has synced the log below end.
 func (s *State) FinishSync(end uint64) {
-	if end < s.durable || end > s.received {
-		panic(fmt.Sprintf("commit: sync through offset %d, outside [%d, %d]", end, s.durable, s.received))
+	if end < s.synced || end > s.received {
+		panic(fmt.Sprintf("commit: sync through offset %d, outside [%d, %d]", end, s.synced, s.received))
 	}
-	s.durable = end
+	s.synced = end
+	if !s.hasMarks {
+		s.FinishMark(end)
+	}
+}
+
+// FinishMark reports that this member has synced a mark, which was a result of Synced.
+func (s *State) FinishMark(mark uint64) {
+	if mark < s.durable || mark > s.synced {
+		panic(fmt.Sprintf("commit: mark at offset %d, outside [%d, %d]", mark, s.durable, s.synced))
+	}
+	s.durable = mark
 	s.advanceDurable()
 }
 
@@ -285,6 +300,9 @@ func (s *State) commitThrough(watermark uint64) {
 		s.recorded = s.batches[count].watermark
 	}
 	s.batches = slices.Delete(s.batches, 0, count)
+	if s.hasMarks {
+		s.recorded = watermark
+	}
 	// Commit comes first, so that this member serves the bytes before another learns of them.
 	s.actions = append(s.actions, Action{Kind: Commit, Offset: watermark})
 	s.announceWatermark()

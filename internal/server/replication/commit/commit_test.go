@@ -82,7 +82,7 @@ func TestScripts(t *testing.T) {
 		}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			s := NewState(testCase.position)
+			s := NewState(testCase.position, false)
 			for index, next := range testCase.steps {
 				next.giveInput(s)
 				if actual := s.TakeActions(); !slices.Equal(actual, next.expected) {
@@ -95,7 +95,7 @@ func TestScripts(t *testing.T) {
 
 func TestSuccessorMustResumeInsideTheWindow(t *testing.T) {
 	for resumeOffset, expected := range map[uint64]bool{0: false, 10: true, 20: true, 30: false} {
-		s := NewState(Position{MemberCount: 2})
+		s := NewState(Position{MemberCount: 2}, false)
 		for _, next := range []step{acceptBatch(0, 10, 0), acceptBatch(10, 20, 0), finishSync(10), receiveWatermark(Chain, 10)} {
 			next.giveInput(s)
 		}

@@ -25,13 +25,14 @@ type chainModel struct {
 	streams []*stream
 	// headerWatermarks is indexed by the offset of a batch.
 	headerWatermarks []uint64
+	marks            map[*State]uint64
 	isWatching       bool
 }
 
-func newChainModel(t *testing.T, seed uint64, last Position) *chainModel {
-	m := &chainModel{T: t, seed: seed}
+func newChainModel(t *testing.T, seed uint64, last Position, hasMarks bool) *chainModel {
+	m := &chainModel{T: t, seed: seed, marks: map[*State]uint64{}}
 	for index := range last.MemberCount {
-		m.members = append(m.members, NewState(Position{index, last.MemberCount, last.HasRepairingMember}))
+		m.members = append(m.members, NewState(Position{index, last.MemberCount, last.HasRepairingMember}, hasMarks))
 		if index > 0 {
 			m.streams = append(m.streams, &stream{from: index - 1, to: index, path: Chain})
 		}
@@ -58,7 +59,7 @@ func (m *chainModel) executeActions() {
 			}
 		}
 		for _, other := range m.members {
-			if member.Watermark() > other.Durable() || member.Recorded() > 0 && member.Recorded() > m.headerWatermarks[other.Durable()-1] {
+			if member.Watermark() > other.Durable() || member.Recorded() > m.findEvidence(other) {
 				m.Fatalf("seed=%d: %+v is ahead of what %+v has synced", m.seed, member, other)
 			}
 		}
@@ -66,6 +67,14 @@ func (m *chainModel) executeActions() {
 			m.Fatalf("seed=%d: member %d has watermark %d, but the tail %d", m.seed, index, member.Watermark(), tail.Watermark())
 		}
 	}
+}
+
+// findEvidence returns the offset that a seal would reach from the disk of member alone, if its batches with writes were damaged.
+func (m *chainModel) findEvidence(member *State) uint64 {
+	if member.hasMarks || member.Durable() == 0 {
+		return m.marks[member]
+	}
+	return m.headerWatermarks[member.Durable()-1]
 }
 
 func (m *chainModel) findTail() *State {
@@ -129,7 +138,10 @@ func (m *chainModel) takeStep(random *rand.Rand, hasFaults bool) {
 	case choice < 15 && m.isWatching:
 		m.isWatching = m.members[0].CheckDirectPaths()
 	case choice < 35:
-		member.FinishSync(member.Durable() + random.Uint64N(member.Received()-member.Durable()+1))
+		member.FinishSync(member.Synced() + random.Uint64N(member.Received()-member.Synced()+1))
+	case choice < 45 && member.hasMarks:
+		m.marks[member] += random.Uint64N(member.Synced() - m.marks[member] + 1)
+		member.FinishMark(m.marks[member])
 	default:
 		m.advanceStream(s, random.IntN(3))
 	}
@@ -137,10 +149,10 @@ func (m *chainModel) takeStep(random *rand.Rand, hasFaults bool) {
 }
 
 func TestChainCommitsOnlyWhatEveryMemberSyncedAndNeedsNoDirectPath(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		memberCount := 2 + random.IntN(3)
-		m := newChainModel(t, seed, Position{memberCount - 1, memberCount, random.IntN(3) == 0})
+		m := newChainModel(t, seed, Position{memberCount - 1, memberCount, random.IntN(3) == 0}, seed >= 500)
 		for range 1000 {
 			m.takeStep(random, true)
 		}
@@ -151,7 +163,11 @@ func TestChainCommitsOnlyWhatEveryMemberSyncedAndNeedsNoDirectPath(t *testing.T)
 			}
 			m.takeStep(random, false)
 		}
-		if expected := slices.Max(m.headerWatermarks); m.members[0].Recorded() != expected {
+		expected := slices.Max(m.headerWatermarks)
+		if m.members[0].hasMarks {
+			expected = end
+		}
+		if m.members[0].Recorded() != expected {
 			t.Fatalf("seed=%d: recorded = %d, expected %d", seed, m.members[0].Recorded(), expected)
 		}
 	}
