@@ -107,7 +107,9 @@ func New(config Config) (*Server, error) {
 		return nil, fmt.Errorf("load the stored cluster map: %w", err)
 	}
 	s.repairer = repair.New(repair.Config{
-		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Store: config.Store, Topology: s.topology, Epochs: s.epochs,
+		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs,
+		Inventory: config.Store, Reader: config.Store, Writer: config.Store, Restorer: config.Store,
+		Salvager: config.Store, LossRecords: config.Store, Scrubber: config.Store,
 	})
 	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology})
 	s.waivers = &waiver.Tracker{Config: waiver.Config{Store: config.Store, Epochs: s.epochs, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged}}

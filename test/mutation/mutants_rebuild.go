@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 		{"storage/disk/monitor.go", "if d.isStalled() && d.isHung {", "if false {"},
 	}},
 	{"R14", "The scrubber forgets its position", nameScript("TestScrubberResumesAfterARestart"), []edit{
-		{"server/repair/scrub.go", "state := s.Store.LoadScrubState(s.diskID)", "state := storage.ScrubState{}"},
+		{"server/repair/scrub.go", "state := s.Scrubber.LoadScrubState(s.diskID)", "state := storage.ScrubState{}"},
 	}},
 	{"R18", "The scrubber keeps its rate on a busy hard log disk", nameScript("TestScrubberSlowsOnlyWhileAHardLogDiskTakesAppends"), []edit{
 		{"server/repair/scrub.go", "if result.IsBusyLogDisk ||", "if false ||"},

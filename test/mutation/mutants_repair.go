@@ -3,7 +3,10 @@ package main
 // Mutants of repair and data loss.
 var _ = registerMutants([]mutant{
 	{"R14", "Only a member supplies log ranges", nameScript("TestR14ServerOutsideTheEpochSuppliesTheLastCopy"), []edit{
-		{"server/repair/source.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.Epochs.View().IsServing():"},
+		{"server/repair/serve.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.Epochs.View().IsServing():"},
+	}},
+	{"R25", "A seal copies from a fallback source", testID{"internal/server/repair", "TestFillForASealIgnoresFallbacks"}, []edit{
+		{"server/repair/fill.go", "sources = r.listPeerSources()", "sources = append(r.listPeerSources(), r.listFallbackSources()...)"},
 	}},
 	{"R14", "A retiring server leaves before the others hold everything", nameScript("TestR14RetiringServerStaysUntilTheOthersHoldEverything"), []edit{
 		{"wire/protocol/copies.go", " && *report.MissingBytes == 0", ""},

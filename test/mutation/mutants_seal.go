@@ -38,7 +38,7 @@ var _ = registerMutants([]mutant{
 	}},
 
 	{"R11", "A full member refuses the extension", nameScript("TestR11FullMembersTakeTheExtensionOfASeal"), []edit{
-		{"server/repair/transfer.go", "Store.WriteIntoMargin", "Store.WriteInBackground"},
+		{"server/repair/transfer.go", "Writer.WriteIntoMargin", "Writer.WriteInBackground"},
 	}},
 	{"R11", "A restarted member shortens the seal like a witness", nameScript("TestP5SealWaitsForTheSlowFillOfItsSecondMember"), []edit{
 		{"server/manager/extension.go", "; log.IsWitness {", "; true {"},

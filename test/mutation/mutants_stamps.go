@@ -53,7 +53,7 @@ var _ = registerMutants([]mutant{
 		{"storage/packrestore.go", "_ = old.Disk.Bind(diskqueue.Repair).SyncDirectory(old.Directory())", ""},
 	}},
 	{"R14", "An index that is lost with an uncommitted batch is never regained", nameScript("TestIndexIsRegainedAfterTheLossOfAnUncommittedEnd"), []edit{
-		{"server/repair/salvage.go", "r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))", ""},
+		{"server/repair/salvage.go", "r.Salvager.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))", ""},
 	}},
 	{"R18", "A failed compaction is repeated at once", testID{"internal/storage/catalog/pebblecatalog", "TestFailingCompactionIsRepeatedSlowly"}, []edit{
 		{"storage/catalog/pebblecatalog/pebblecatalog.go", "c.fileSystem.startBackoff()", ""},

@@ -104,7 +104,7 @@ var _ = registerMutants([]mutant{
 		{"storage/read.go", "isCacheable := run.PackEnd == 0 ||", "isCacheable := true ||"},
 	}},
 	{"R14", "Verify copies no index in a lost block", nameScript("TestVerifyRepairsAnIndexInABlockThatIsLostEverywhere"), []edit{
-		{"server/repair/verify.go", "(&packFetcher{Repairer: r, id: id, peers: r.listSources()}).repairDeclaredPack()", "_ = id"},
+		{"server/repair/verify.go", "(&packFetcher{Repairer: r, id: id, sources: r.listPeerSources()}).repairDeclaredPack()", "_ = id"},
 	}},
 	{"R14", "Usage omits a restored range", testID{"internal/server/accounting", "TestRestoredRangeIsCountedOrReportedAsUncounted"}, []edit{
 		{"server/accounting/counter.go", "logs.LostRanges = c.listUnheldLosses(logs)", "_ = c.listUnheldLosses(logs)"},

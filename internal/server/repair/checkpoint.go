@@ -32,7 +32,7 @@ func (r *Repairer) loadSalvageResults() {
 	if r.checkpoint.isLoaded || chain == nil || len(chain.LostRanges) == 0 {
 		return
 	}
-	number, encoded := r.Store.LoadSalvageCheckpoint()
+	number, encoded := r.LossRecords.LoadSalvageCheckpoint()
 	r.checkpoint = salvageCheckpoint{isLoaded: true, number: number}
 	if json.Unmarshal(encoded, &r.checkpoint.logs) != nil {
 		r.checkpoint.logs = nil
@@ -59,7 +59,7 @@ func (r *Repairer) saveSalvageResults() {
 	r.checkpoint.number++
 	encoded, err := json.Marshal(logs)
 	if err == nil {
-		err = r.Store.SaveSalvageCheckpoint(r.checkpoint.number, encoded)
+		err = r.LossRecords.SaveSalvageCheckpoint(r.checkpoint.number, encoded)
 	}
 	if err != nil {
 		r.Logger.Warn("recording the salvaged ranges failed", "error", err)

@@ -23,56 +23,36 @@ type Config struct {
 	Name     string
 	Runtime  *platform.TaskGroup
 	Logger   *slog.Logger
-	Store    Store
 	Topology Topology
 	Epochs   Epochs
+	// ListFallbackSources, unless nil, returns the sources that are no servers of the chain. Background repair and Verify
+	// ask them for what the peers have not supplied. No seal, receipt or proof of a loss uses them. It does not block.
+	ListFallbackSources func() []Source
+
+	// These are the parts of the server's store.
+	Inventory   Inventory
+	Reader      LogReader
+	Writer      LogWriter
+	Restorer    Restorer
+	Salvager    Salvager
+	LossRecords LossRecords
+	Scrubber    DiskScrubber
 }
 
-// Store holds the logs.
-type Store interface {
-	LogReader
-	LogWriter
-	PackStore
-	DiskScrubber
-	ListRetainedLogs() []cluster.EpochID
-	UpdateRetainedNames(log cluster.EpochID, added []protocol.RetainedName) error
-	LoadSalvageCheckpoint() (number uint64, checkpoint []byte)
-	SaveSalvageCheckpoint(number uint64, checkpoint []byte) error
-}
-
-// PackStore is the part of Store that serves and receives the files of packs.
-type PackStore interface {
-	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
-	ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error)
-	FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFound bool)
-	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
-	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
-	ReceivePack(id pack.ID, fetch storage.FetchPack) error
-	ListUnrepairedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
-	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
-	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error
-	CreatePlaceholders(log cluster.EpochID, salvaged rangeset.Set) error
-	RepairPack(id pack.ID, fetch storage.FetchPack) error
-	AddPackRows(id pack.ID, rows []byte, isComplete bool) error
-	ComputeRowDigest(id pack.ID) error
-	UnpackDamaged(id pack.ID, lost rangeset.Set, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
-}
-
-// DiskScrubber is the part of Store that verifies one disk at a time.
-type DiskScrubber interface {
-	Health() storage.Health
-	ListDiskIDs() []string
-	Scrub(request storage.ScrubRequest) (storage.ScrubResult, error)
-	LoadScrubState(diskID string) storage.ScrubState
-	SaveScrubState(diskID string, state storage.ScrubState) error
-}
-
-// LogReader is the part of Store that verifies the logs and serves them to peers.
-type LogReader interface {
+// Inventory tells what the store has, without I/O.
+type Inventory interface {
 	RegressionCount() uint64
 	State(log cluster.EpochID) storage.LogState
+	Health() storage.Health
 	ListUnreliable() (unreliable map[cluster.EpochID]rangeset.Set, isChecked bool)
 	ListDamagedCopies(log cluster.EpochID) (copies rangeset.Set, version uint64)
+	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
+	FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFound bool)
+	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
+}
+
+// LogReader verifies the logs and reads them for other servers.
+type LogReader interface {
 	ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)
 	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)
 	ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error
@@ -80,21 +60,56 @@ type LogReader interface {
 	SubstituteUnusedBatches(class diskqueue.Class, log cluster.EpochID, start uint64, data []byte)
 	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
 	ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buffer.Buffer, error)
+	ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error)
+	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
 }
 
-// LogWriter is the part of Store that adds missing ranges and replaces damaged ones.
+// LogWriter adds missing batches.
 type LogWriter interface {
 	WriteInBackground(batches []*batch.Batch) error
 	WriteForReceipt(batches []*batch.Batch) error
 	WriteIntoMargin(batches []*batch.Batch) error
 	HasSeekLimitedWriter(log cluster.EpochID) bool
 	CloseSegments(log cluster.EpochID)
+}
+
+// Restorer replaces damaged bytes and receives packs.
+type Restorer interface {
 	Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch storage.Fetch) error
-	SalvageGap(log cluster.EpochID, gap rangeset.Range, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
-	DiscardUnrestorableIndexes(log cluster.EpochID, committed storage.CommittedLength)
-	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
 	Patch(log cluster.EpochID, batchRange rangeset.Range, position uint64, data []byte) error
 	AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error
+	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
+	ReceivePack(id pack.ID, fetch storage.FetchPack) error
+}
+
+// Salvager stores what is left of the ranges that were declared lost.
+type Salvager interface {
+	SalvageGap(log cluster.EpochID, gap rangeset.Range, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
+	DiscardUnrestorableIndexes(log cluster.EpochID, committed storage.CommittedLength)
+	CreatePlaceholders(log cluster.EpochID, salvaged rangeset.Set) error
+	UnpackDamaged(id pack.ID, lost rangeset.Set, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
+	ListUnrepairedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
+	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
+	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error
+	RepairPack(id pack.ID, fetch storage.FetchPack) error
+	AddPackRows(id pack.ID, rows []byte, isComplete bool) error
+	ComputeRowDigest(id pack.ID) error
+}
+
+// LossRecords stores what a server must remember about lost ranges.
+type LossRecords interface {
+	ListRetainedLogs() []cluster.EpochID
+	UpdateRetainedNames(log cluster.EpochID, added []protocol.RetainedName) error
+	LoadSalvageCheckpoint() (number uint64, checkpoint []byte)
+	SaveSalvageCheckpoint(number uint64, checkpoint []byte) error
+}
+
+// DiskScrubber verifies one disk at a time.
+type DiskScrubber interface {
+	ListDiskIDs() []string
+	Scrub(request storage.ScrubRequest) (storage.ScrubResult, error)
+	LoadScrubState(diskID string) storage.ScrubState
+	SaveScrubState(diskID string, state storage.ScrubState) error
 }
 
 // Epochs provides the history, which decides what is visible. See epoch.Tracker.

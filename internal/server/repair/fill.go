@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -33,8 +32,8 @@ type fillMode struct {
 	class diskqueue.Class
 	// pacer is nil for a copy that somebody waits for.
 	pacer *pacer
-	// peers are the sources in order of preference. If it is nil, all are equal.
-	peers []*topology.Peer
+	// sources are in order of preference. Nil means the answering peers.
+	sources []Source
 	// readsPacks is true if a source has the range in a pack. avoidsPacks makes a source
 	// refuse a range that it has archived meanwhile, which is better copied as a file.
 	readsPacks, avoidsPacks bool
@@ -43,10 +42,10 @@ type fillMode struct {
 	waitsForLastSource, isLastSource bool
 	// isForReceipt leaves most of the margin to epoch changes.
 	isForReceipt bool
-	// onSourceFailure, unless nil, receives each peer that did not supply batches that it offered.
-	onSourceFailure func(peer *topology.Peer)
+	// onSourceFailure, unless nil, receives each source that did not supply batches that it offered.
+	onSourceFailure func(source Source)
 	// onFetchError, unless nil, receives each failure to fetch an unverified copy.
-	onFetchError func(peer *topology.Peer, request protocol.FetchRequest, err error)
+	onFetchError func(source Source, request protocol.FetchRequest, err error)
 }
 
 func (m fillMode) selectTimeout() time.Duration {
@@ -79,7 +78,7 @@ func (r *Repairer) Fill(target protocol.LogRange) error {
 func (r *Repairer) fillTarget(target protocol.LogRange, mode fillMode) (err error) {
 	// The index can list a copy that is damaged, or that a restored disk no longer has.
 	for unverified := target.Range; !unverified.IsEmpty(); {
-		if unverified.Start, err = r.Store.Verify(diskqueue.Live, target.Log, unverified); err != nil {
+		if unverified.Start, err = r.Reader.Verify(diskqueue.Live, target.Log, unverified); err != nil {
 			return err
 		}
 	}
@@ -99,7 +98,7 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 			err = protocol.Errorf(protocol.NoSpace, "%s: %v", r.Name, err)
 		}
 	}()
-	if request.Payload != (rangeset.Range{}) && r.Store.HasArchivedRecord(request.Log, request.Range, request.Payload) {
+	if request.Payload != (rangeset.Range{}) && r.Reader.HasArchivedRecord(request.Log, request.Range, request.Payload) {
 		return nil
 	}
 	// If the batch is damaged, background repair restores it. If it is lost, each fill would scan its segment in vain.
@@ -114,7 +113,7 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 
 // hasRecords reads back the metadata of one batch, since the index also lists what a lost disk or file had.
 func (r *Repairer) hasRecords(target protocol.LogRange) bool {
-	stored, err := r.Store.ReadRaw(diskqueue.Live, target.Log, target.Range)
+	stored, err := r.Reader.ReadRaw(diskqueue.Live, target.Log, target.Range)
 	if err != nil {
 		return false
 	}
@@ -144,45 +143,37 @@ func (r *Repairer) RequestFill(name string, request protocol.FillRequest) error 
 	return peer.Control.CallJSON(context.Background(), protocol.TypeFill, request, nil, timeout)
 }
 
-// fetchHoldings returns the ranges of log that peer has, or none if it does not answer.
-func fetchHoldings(peer *topology.Peer, log cluster.EpochID) (available rangeset.Set) {
-	if peer.Control.CallJSON(context.Background(), protocol.TypeHoldings, log, &available, holdingsTimeout) != nil {
-		return nil
-	}
-	return available
-}
-
 // fillRanges copies what it can of ranges, and returns only local failures.
 func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fillMode) error {
 	if len(ranges.Subtract(r.Held(log))) == 0 {
 		return nil
 	}
-	sourceCount, peers := 0, mode.peers
-	if peers == nil {
-		peers = r.listSources()
+	sourceCount, sources := 0, mode.sources
+	if sources == nil {
+		sources = r.listPeerSources()
 	}
-	for index, peer := range peers {
-		missing := ranges.Subtract(r.Store.State(log).Indexed)
+	for index, source := range sources {
+		missing := ranges.Subtract(r.Inventory.State(log).Indexed)
 		if len(missing) == 0 {
 			continue
 		}
-		parts := missing.Intersect(fetchHoldings(peer, log))
-		mode.isLastSource = mode.waitsForLastSource && len(parts) > 0 && !slices.ContainsFunc(peers[index+1:], func(later *topology.Peer) bool {
-			return len(parts.Subtract(fetchHoldings(later, log))) == 0
+		parts := missing.Intersect(source.ListHoldings(log))
+		mode.isLastSource = mode.waitsForLastSource && len(parts) > 0 && !slices.ContainsFunc(sources[index+1:], func(later Source) bool {
+			return len(parts.Subtract(later.ListHoldings(log))) == 0
 		})
 		for _, part := range parts {
-			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, mode)
+			err := r.copyRange(source, protocol.LogRange{Log: log, Range: part}, mode)
 			if errors.Is(err, errSourceFailed) {
-				r.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)
+				r.Logger.Warn("repair source failed", "peer", source.Name(), "error", err)
 				if mode.onSourceFailure != nil {
-					mode.onSourceFailure(peer)
+					mode.onSourceFailure(source)
 				}
 				break
 			} else if err != nil {
 				return err
 			}
 		}
-		if ranges.Subtract(r.Store.State(log).Indexed).Length() < missing.Length() {
+		if ranges.Subtract(r.Inventory.State(log).Indexed).Length() < missing.Length() {
 			sourceCount++
 		}
 	}
@@ -190,45 +181,38 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fil
 		r.Logger.Debug("log repaired from several sources", "epoch", log.Number)
 	}
 	// It has logged each failure, which concerns only one extent. A receipt need not wait for a full member.
-	if err := r.restoreRanges(log, ranges, peers, mode); mode.isForReceipt && errors.Is(err, storage.ErrNoSpace) {
+	if err := r.restoreRanges(log, ranges, sources, mode); mode.isForReceipt && errors.Is(err, storage.ErrNoSpace) {
 		return err
 	}
 	return nil
 }
 
-// listSources returns the answering peers, starting at a random one to spread the reads.
-func (r *Repairer) listSources() []*topology.Peer {
-	peers := r.Topology.Snapshot().ListAnsweringPeers()
-	first := r.Runtime.Uint64() % uint64(max(len(peers), 1))
-	return slices.Concat(peers[first:], peers[:first])
-}
-
-// fetchUnverified yields the copies that peers have of a prefix of request.Range. The consumer owns them.
+// fetchUnverified yields the copies that sources have of a prefix of request.Range. The consumer owns them.
 // The copies that their catalogs name come first. A batch that recovery found damaged is in no such
 // copy, nor are the batches that an incomplete restore of a pack has collected, so their other files follow.
-func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, mode fillMode) iter.Seq[[]byte] {
+func fetchUnverified(sources []Source, request protocol.FetchRequest, mode fillMode) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		reportError := func(peer *topology.Peer, err error) {
+		reportError := func(source Source, err error) {
 			if err != nil && mode.onFetchError != nil {
-				mode.onFetchError(peer, request, err)
+				mode.onFetchError(source, request, err)
 			}
 		}
-		var answering []*topology.Peer
-		for _, peer := range peers {
-			body, err := peer.Fetch(request, mode.selectTimeout())
-			reportError(peer, err)
+		var answering []Source
+		for _, source := range sources {
+			body, err := source.StartLogFetch(request).Wait(mode.selectTimeout())
+			reportError(source, err)
 			if err == nil && !yield(body.Bytes) {
 				return
 			}
 			if _, isRefusal := errors.AsType[*protocol.Error](err); err == nil || isRefusal {
-				answering = append(answering, peer)
+				answering = append(answering, source)
 			}
 		}
 		request.Mode = protocol.FetchCopies
 		request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
-		for _, peer := range answering {
-			copies, err := fetchAllCopies(peer, request, mode.selectTimeout())
-			reportError(peer, err)
+		for _, source := range answering {
+			copies, err := fetchAllCopies(source, request, mode.selectTimeout())
+			reportError(source, err)
 			for _, data := range copies {
 				if !yield(data) {
 					return
@@ -239,8 +223,8 @@ func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, mode
 }
 
 // fetchAllCopies sends request, whose mode is FetchCopies. It fetches the range in halves if the copies exceed a frame.
-func fetchAllCopies(peer *topology.Peer, request protocol.FetchRequest, timeout time.Duration) ([][]byte, error) {
-	body, err := peer.Fetch(request, timeout)
+func fetchAllCopies(source Source, request protocol.FetchRequest, timeout time.Duration) ([][]byte, error) {
+	body, err := source.StartLogFetch(request).Wait(timeout)
 	if err == nil {
 		return slices.Collect(slices.Chunk(body.Bytes, int(request.Range.Length()))), nil
 	}
@@ -250,11 +234,11 @@ func fetchAllCopies(peer *topology.Peer, request protocol.FetchRequest, timeout 
 	}
 	first, second := request, request
 	first.Range.End, second.Range.Start = middle, middle
-	prefixes, err := fetchAllCopies(peer, first, timeout)
+	prefixes, err := fetchAllCopies(source, first, timeout)
 	if err != nil || len(prefixes) == 0 {
 		return nil, err
 	}
-	suffixes, err := fetchAllCopies(peer, second, timeout)
+	suffixes, err := fetchAllCopies(source, second, timeout)
 	if err != nil || len(suffixes) == 0 {
 		return prefixes, err
 	}
@@ -266,11 +250,11 @@ func fetchAllCopies(peer *topology.Peer, request protocol.FetchRequest, timeout 
 	return copies, nil
 }
 
-// newFetch returns a paced source of the copies that peers have of log.
-func (r *Repairer) newFetch(log cluster.EpochID, peers []*topology.Peer, mode fillMode) storage.Fetch {
+// newFetch returns a paced Fetch of the copies that sources have of log.
+func (r *Repairer) newFetch(log cluster.EpochID, sources []Source, mode fillMode) storage.Fetch {
 	return func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
-			for data := range fetchUnverified(peers, mode.newFetchRequest(log, part), mode) {
+			for data := range fetchUnverified(sources, mode.newFetchRequest(log, part), mode) {
 				r.repairedBytes.Add(uint64(len(data)))
 				mode.pacer.waitAfter(uint64(len(data)))
 				if !yield(data) {
@@ -282,21 +266,21 @@ func (r *Repairer) newFetch(log cluster.EpochID, peers []*topology.Peer, mode fi
 }
 
 // restoreRanges tries once to rewrite each damaged segment and pack in ranges. It returns the
-// failures that kept it from storing what peers have.
-func (r *Repairer) restoreRanges(log cluster.EpochID, ranges rangeset.Set, peers []*topology.Peer, mode fillMode) (failures error) {
+// failures that kept it from storing what sources have.
+func (r *Repairer) restoreRanges(log cluster.EpochID, ranges rangeset.Set, sources []Source, mode fillMode) (failures error) {
 	for {
-		damaged := r.Store.State(log).Damaged.Intersect(ranges)
+		damaged := r.Inventory.State(log).Damaged.Intersect(ranges)
 		if len(damaged) == 0 {
 			return failures
 		}
-		if id, isPack := r.Store.FindPack(log, damaged[0].Start); isPack && !r.copyPack(id, peers) {
+		if id, isPack := r.Inventory.FindPack(log, damaged[0].Start); isPack && !r.copyPack(id, sources) {
 			if !r.Held(id.Log).Contains(id.Range) {
 				failures = errors.Join(failures, fmt.Errorf("the copy of %v was interrupted", id))
 			}
 			ranges = ranges.Subtract(rangeset.Set{{End: id.End}})
 			continue
 		}
-		err := r.Store.Restore(mode.class, log, damaged[0], r.newFetch(log, peers, mode))
+		err := r.Restorer.Restore(mode.class, log, damaged[0], r.newFetch(log, sources, mode))
 		if err != nil {
 			r.Logger.Warn("restoring a damaged segment failed", "epoch", log.Number, "range", damaged[0], "error", err)
 		} else {
@@ -305,6 +289,6 @@ func (r *Repairer) restoreRanges(log cluster.EpochID, ranges rangeset.Set, peers
 		if !errors.Is(err, storage.ErrNoValidCopy) {
 			failures = errors.Join(failures, err)
 		}
-		ranges = ranges.Subtract(rangeset.Set{{End: r.Store.FindExtentEnd(log, damaged[0].Start)}})
+		ranges = ranges.Subtract(rangeset.Set{{End: r.Inventory.FindExtentEnd(log, damaged[0].Start)}})
 	}
 }

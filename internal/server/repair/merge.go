@@ -72,7 +72,7 @@ func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err
 			var batches []*batch.Batch
 			batches, remaining.Start = request.mergeWindow(window, &filter, &merged)
 			for _, run := range splitConsecutive(batches) {
-				if err := r.Store.WriteIntoMargin(run); err != nil {
+				if err := r.Writer.WriteIntoMargin(run); err != nil {
 					return merged, err
 				}
 				merged.Held = merged.Held.Add(rangeset.Range{Start: run[0].Offset, End: run[len(run)-1].Range().End})

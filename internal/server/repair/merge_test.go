@@ -14,7 +14,8 @@ import (
 
 // fragmentStore has one fragment, which starts at offset 0, and accepts every write.
 type fragmentStore struct {
-	Store
+	LogReader
+	LogWriter
 	data []byte
 }
 
@@ -32,7 +33,7 @@ func TestMergeFromAnUnprovenStartStoresNoAmbiguousBatch(t *testing.T) {
 		data = append(data, b.Bytes...)
 	}
 	merged := rangeset.Range{Start: batch.Alignment, End: uint64(len(data))}
-	r := &Repairer{Config: Config{Name: "a", Runtime: platform.NewTaskGroup(platform.System{}), Store: fragmentStore{data: data}}}
+	r := &Repairer{Config: Config{Name: "a", Runtime: platform.NewTaskGroup(platform.System{}), Reader: fragmentStore{data: data}, Writer: fragmentStore{}}}
 	for _, testCase := range []struct {
 		mayHaveImitations bool
 		unprovenStarts    []uint64

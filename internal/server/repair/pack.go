@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"context"
 	"errors"
 	"iter"
 	"sync/atomic"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -24,7 +22,7 @@ const (
 
 // ListPacks answers a peer. It does no I/O.
 func (r *Repairer) ListPacks(request protocol.PackListRequest) protocol.PackListResponse {
-	return r.Store.ListPacks(request.Log, request.Ranges[:min(len(request.Ranges), protocol.MaxListedPacks)])
+	return r.Inventory.ListPacks(request.Log, request.Ranges[:min(len(request.Ranges), protocol.MaxListedPacks)])
 }
 
 // ServePackFetch answers a peer's request for blocks of a pack. It blocks.
@@ -40,7 +38,7 @@ func (r *Repairer) ServePackFetch(request *transport.Request, fetch protocol.Pac
 	if err == nil {
 		requester := diskqueue.NewReader(request.Caller(), blocks.Length())
 		requester.Class = diskqueue.Repair
-		data, err = r.Store.ReadPack(requester, pack.ID{Log: fetch.Pack.Log, Range: fetch.Pack.Range}, blocks)
+		data, err = r.Reader.ReadPack(requester, pack.ID{Log: fetch.Pack.Log, Range: fetch.Pack.Range}, blocks)
 	}
 	if err != nil {
 		request.Fail(err)
@@ -52,22 +50,22 @@ func (r *Repairer) ServePackFetch(request *transport.Request, fetch protocol.Pac
 // packFetcher supplies the blocks of one pack. It is safe for concurrent use.
 type packFetcher struct {
 	*Repairer
-	id    pack.ID
-	peers []*topology.Peer
-	// firstIndex is that of the peer to ask first. It moves past a peer that fails.
+	id      pack.ID
+	sources []Source
+	// firstIndex is that of the source to ask first. It moves past a source that fails.
 	firstIndex atomic.Int64
-	// hasServed is set once a peer has supplied blocks, and isInterrupted once the connection to one has failed.
+	// hasServed is set once a source has supplied blocks, and isInterrupted once the connection to one has failed.
 	hasServed, isInterrupted atomic.Bool
-	// hasFailed is set once a peer has not supplied its copy, for any reason.
+	// hasFailed is set once a source has not supplied its copy, for any reason.
 	hasFailed atomic.Bool
 }
 
-// copyPack makes this server hold a pack that peers have, and returns whether its
+// copyPack makes this server hold a pack that sources have, and returns whether its
 // batches must be fetched instead. That takes a hard disk 100 times as long, so an
 // interrupted copy is left to the next attempt, which resumes it.
-func (r *Repairer) copyPack(id pack.ID, peers []*topology.Peer) (needsBatches bool) {
-	fetcher := &packFetcher{Repairer: r, id: id, peers: peers}
-	err := r.Store.ReceivePack(id, fetcher.fetchCopies)
+func (r *Repairer) copyPack(id pack.ID, sources []Source) (needsBatches bool) {
+	fetcher := &packFetcher{Repairer: r, id: id, sources: sources}
+	err := r.Restorer.ReceivePack(id, fetcher.fetchCopies)
 	if err == nil {
 		return false
 	}
@@ -78,8 +76,8 @@ func (r *Repairer) copyPack(id pack.ID, peers []*topology.Peer) (needsBatches bo
 func (f *packFetcher) fetchCopies(blocks rangeset.Range) iter.Seq[*buffer.Buffer] {
 	return func(yield func(*buffer.Buffer) bool) {
 		firstIndex := int(f.firstIndex.Load())
-		for index := firstIndex; index < firstIndex+len(f.peers) && !f.Runtime.IsStopped(); index++ {
-			body, err := f.fetchBlocks(f.peers[index%len(f.peers)], blocks)
+		for index := firstIndex; index < firstIndex+len(f.sources) && !f.Runtime.IsStopped(); index++ {
+			body, err := f.fetchBlocks(f.sources[index%len(f.sources)], blocks)
 			if err != nil {
 				f.hasFailed.Store(true)
 				f.firstIndex.Store(int64(index + 1))
@@ -98,10 +96,10 @@ func (f *packFetcher) fetchCopies(blocks rangeset.Range) iter.Seq[*buffer.Buffer
 	}
 }
 
-func (f *packFetcher) fetchBlocks(peer *topology.Peer, blocks rangeset.Range) (body *buffer.Buffer, err error) {
-	request := transport.EncodeJSON(protocol.PackFetchRequest{Pack: protocol.LogRange{Log: f.id.Log, Range: f.id.Range}, Blocks: blocks})
+func (f *packFetcher) fetchBlocks(source Source, blocks rangeset.Range) (body *buffer.Buffer, err error) {
+	request := protocol.PackFetchRequest{Pack: protocol.LogRange{Log: f.id.Log, Range: f.id.Range}, Blocks: blocks}
 	for range overloadAttemptCount {
-		body, err = peer.Bulk.Call(context.Background(), protocol.TypeFetchPack, request, nil, packTimeout)
+		body, err = source.StartPackFetch(request).Wait(packTimeout)
 		if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != protocol.Overloaded {
 			break
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
@@ -40,13 +39,15 @@ type missingLog struct {
 type pass struct {
 	*Repairer
 	// pacer is nil if somebody waits for the pass.
-	pacer           *pacer
+	pacer *pacer
+	// fallbacks are asked after the peers.
+	fallbacks       []Source
 	queued, running []*job
 	planTime        time.Time
 	// The first two hold the ranges of the jobs that were started. listedAgain holds those of
 	// attemptedRanges for which no peer had a pack afterwards.
 	attemptedPacks, attemptedRanges, listedAgain map[cluster.EpochID]rangeset.Set
-	hasNoPacks                                   map[*topology.Peer]bool
+	hasNoPacks                                   map[Source]bool
 	hasProgress                                  bool
 	// postponedBytes wait for an archive disk with space.
 	postponedBytes uint64
@@ -66,9 +67,9 @@ type jobResult struct {
 }
 
 // runPass copies what it can of listMissing, and returns only local failures.
-func (r *Repairer) runPass(pacer *pacer, listMissing func() []missingLog) (hasProgress bool, err error) {
+func (r *Repairer) runPass(pacer *pacer, fallbacks []Source, listMissing func() []missingLog) (hasProgress bool, err error) {
 	p := &pass{
-		Repairer: r, pacer: pacer, jobEnded: r.Runtime.NewSignal(), hasNoPacks: map[*topology.Peer]bool{},
+		Repairer: r, pacer: pacer, fallbacks: fallbacks, jobEnded: r.Runtime.NewSignal(), hasNoPacks: map[Source]bool{},
 		attemptedPacks: map[cluster.EpochID]rangeset.Set{}, attemptedRanges: map[cluster.EpochID]rangeset.Set{}, listedAgain: map[cluster.EpochID]rangeset.Set{},
 	}
 	for {
@@ -106,7 +107,7 @@ func (p *pass) collectResults() {
 // startJobs starts the queued jobs for which a disk is idle.
 func (p *pass) startJobs() {
 	var diskCount, archiveCount int
-	health := p.Store.Health()
+	health := p.Inventory.Health()
 	for _, disk := range health.Disks {
 		switch {
 		case disk.State != protocol.DiskHealthy:
@@ -146,20 +147,20 @@ func (p *pass) countRunning(isCounted func(*job) bool) (count int) {
 }
 
 // selectSource chooses a disk without a job, if next has one. It prefers one that the archiver
-// does not use, and then the peer with the fewest jobs.
+// does not use, and then the source with the fewest jobs.
 func (p *pass) selectSource(next *job) (isFound bool) {
 	lowestLoad := math.MaxInt
-	for _, source := range next.sources {
-		load := p.countRunning(func(running *job) bool { return running.selected.peer == source.peer })
-		if source.isBusy {
+	for _, location := range next.locations {
+		load := p.countRunning(func(running *job) bool { return running.selected.source == location.source })
+		if location.isBusy {
 			load += maxPackJobs
 		}
 		usesDisk := func(running *job) bool {
-			return running.selected.peer == source.peer && running.selected.diskID == source.diskID
+			return running.selected.source == location.source && running.selected.diskID == location.diskID
 		}
 		if load < lowestLoad && p.countRunning(usesDisk) == 0 {
 			lowestLoad = load
-			next.selected = source
+			next.selected = location
 			isFound = true
 		}
 	}
@@ -185,31 +186,34 @@ func (p *pass) startJob(next *job) {
 
 // runJob runs on its own task, so it uses no mutable field of p.
 func (p *pass) runJob(j *job) error {
-	mode := fillMode{class: diskqueue.Repair, pacer: p.pacer, readsPacks: len(j.sources) > 0, peers: p.orderSources(j)}
+	mode := fillMode{class: diskqueue.Repair, pacer: p.pacer, readsPacks: len(j.locations) > 0, sources: p.orderSources(j)}
 	mode.avoidsPacks = !mode.readsPacks
-	if _, isLocal := p.Store.FindPack(j.log, j.ranges[0].Start); j.isPack && !isLocal {
-		if !p.copyPack(pack.ID{Log: j.log, Range: j.ranges[0]}, mode.peers) {
+	if _, isLocal := p.Inventory.FindPack(j.log, j.ranges[0].Start); j.isPack && !isLocal {
+		if !p.copyPack(pack.ID{Log: j.log, Range: j.ranges[0]}, mode.sources) {
 			return nil
 		}
 	}
-	indexedBytes := p.Store.State(j.log).Indexed.Intersect(j.ranges).Length()
+	indexedBytes := p.Inventory.State(j.log).Indexed.Intersect(j.ranges).Length()
 	err := p.fillRanges(j.log, j.ranges, mode)
-	if p.Store.State(j.log).Indexed.Intersect(j.ranges).Length() > indexedBytes && j.log.Number < p.Epochs.View().History.Length() {
-		p.Store.CloseSegments(j.log)
+	if p.Inventory.State(j.log).Indexed.Intersect(j.ranges).Length() > indexedBytes && j.log.Number < p.Epochs.View().History.Length() {
+		p.Writer.CloseSegments(j.log)
 	}
 	return err
 }
 
-// orderSources puts first the peer that was selected for a pack, or those that have a job's batches in segments.
-func (p *pass) orderSources(j *job) []*topology.Peer {
-	rankPeer := func(peer *topology.Peer) int {
-		hasPack := slices.ContainsFunc(j.sources, func(source packSource) bool { return source.peer == peer })
-		if peer == j.selected.peer || !j.isPack && !hasPack {
+// listSources returns the answering peers and the fallbacks.
+func (p *pass) listSources() []Source { return append(p.listPeerSources(), p.fallbacks...) }
+
+// orderSources puts first the peer that was selected for a pack, or those that have a job's batches in segments. The fallbacks are last.
+func (p *pass) orderSources(j *job) []Source {
+	rankPeer := func(peer Source) int {
+		hasPack := slices.ContainsFunc(j.locations, func(location packLocation) bool { return location.source == peer })
+		if peer == j.selected.source || !j.isPack && !hasPack {
 			return 0
 		}
 		return 1
 	}
-	peers := p.listSources()
-	slices.SortStableFunc(peers, func(a, b *topology.Peer) int { return rankPeer(a) - rankPeer(b) })
-	return peers
+	peers := p.listPeerSources()
+	slices.SortStableFunc(peers, func(a, b Source) int { return rankPeer(a) - rankPeer(b) })
+	return append(peers, p.fallbacks...)
 }

@@ -14,7 +14,7 @@ const patchTimeout = 10 * time.Second
 
 // Patch makes this server hold payload in a batch that it has indexed.
 func (r *Repairer) Patch(request protocol.PatchRequest, payload []byte) error {
-	return r.Store.Patch(request.Batch.Log, request.Batch.Range, request.Position, payload)
+	return r.Restorer.Patch(request.Batch.Log, request.Batch.Range, request.Position, payload)
 }
 
 // PatchServer runs Patch on the server called name.

@@ -1,12 +1,10 @@
 package repair
 
 import (
-	"context"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -22,19 +20,19 @@ const (
 type job struct {
 	log    cluster.EpochID
 	ranges rangeset.Set
-	// sources have the ranges in a pack.
-	sources []packSource
-	// isPack is true if ranges is the pack of sources, and is copied as a file.
+	// locations have the ranges in a pack.
+	locations []packLocation
+	// isPack is true if ranges is the pack of locations, and is copied as a file.
 	isPack bool
 	// yieldsToPacks is true for gaps that no peer had in a pack. A source refuses what it has archived since, so
 	// the copy of such a pack need not wait until the job gets there.
 	yieldsToPacks bool
-	// selected is the element of sources that a running job with isPack reads first.
-	selected packSource
+	// selected is the element of locations that a running job with isPack reads first.
+	selected packLocation
 }
 
-type packSource struct {
-	peer   *topology.Peer
+type packLocation struct {
+	source Source
 	diskID string
 	isBusy bool
 }
@@ -42,7 +40,7 @@ type packSource struct {
 // packOffer is a pack that peers have.
 type packOffer struct {
 	rangeset.Range
-	sources []packSource
+	locations []packLocation
 }
 
 // planJobs returns the next jobs for missing, oldest log first.
@@ -83,31 +81,31 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 	offers, listedEnd := p.listOffers(log.id, pending)
 	pending = pending.Intersect(rangeset.Set{{End: listedEnd}})
 	refused := pending.Intersect(p.attemptedRanges[log.id]).Subtract(yielding)
-	health := p.Store.Health()
+	health := p.Inventory.Health()
 	missingBytes := p.FindDeficit(p.Epochs.View()).MissingBytes
 	for _, offer := range offers {
 		offered := rangeset.Set{offer.Range}
 		needed := pending.Intersect(offered)
 		pending = pending.Subtract(offered)
 		id := pack.ID{Log: log.id, Range: offer.Range}
-		obstacles, isAcceptable := p.Store.CheckPack(id)
-		_, isLocal := p.Store.FindPack(log.id, offer.Start)
+		obstacles, isAcceptable := p.Restorer.CheckPack(id)
+		_, isLocal := p.Inventory.FindPack(log.id, offer.Start)
 		isWorthwhile := isAcceptable && offer.End <= log.visibleLength && (isLocal || needed.Length()*packSpeedup >= offer.Length())
 		if !isLocal && !health.CanTakeArchived(offer.Length(), max(missingBytes, needed.Length())) {
 			// The restore of a damaged segment takes no lasting space.
-			gaps := needed.Subtract(p.Store.State(log.id).Indexed)
+			gaps := needed.Subtract(p.Inventory.State(log.id).Indexed)
 			p.postponeRanges(log.id, gaps)
 			needed, isWorthwhile = needed.Subtract(gaps), false
 		}
 		switch {
 		case len(needed) == 0, isWorthwhile && len(runningRanges.Intersect(offered)) > 0:
 		case isWorthwhile && len(obstacles) == 0:
-			jobs = append(jobs, &job{log: log.id, ranges: offered, sources: offer.sources, isPack: true})
+			jobs = append(jobs, &job{log: log.id, ranges: offered, locations: offer.locations, isPack: true})
 			refused = refused.Subtract(offered)
 		case isWorthwhile && len(needed.Intersect(obstacles)) > 0:
-			jobs = append(jobs, p.planBatches(log.id, needed.Intersect(obstacles), offer.sources)...)
+			jobs = append(jobs, p.planBatches(log.id, needed.Intersect(obstacles), offer.locations)...)
 		default:
-			jobs = append(jobs, p.planBatches(log.id, needed, offer.sources)...)
+			jobs = append(jobs, p.planBatches(log.id, needed, offer.locations)...)
 		}
 	}
 	p.listedAgain[log.id] = p.listedAgain[log.id].Union(refused)
@@ -115,18 +113,18 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 }
 
 // planBatches returns a job for each damaged extent, and one for the gaps, whose writes cannot overlap.
-func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, sources []packSource) (jobs []*job) {
+func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, locations []packLocation) (jobs []*job) {
 	ranges = ranges.Subtract(p.attemptedRanges[log])
-	indexed := p.Store.State(log).Indexed
+	indexed := p.Inventory.State(log).Indexed
 	if gaps := ranges.Subtract(indexed); len(gaps) > 0 {
-		jobs = append(jobs, &job{log: log, ranges: gaps, sources: sources, yieldsToPacks: len(sources) == 0})
+		jobs = append(jobs, &job{log: log, ranges: gaps, locations: locations, yieldsToPacks: len(locations) == 0})
 	}
 	for damaged := ranges.Intersect(indexed); len(damaged) > 0 && len(jobs) < maxPlannedJobs; {
-		extent := rangeset.Set{{Start: damaged[0].Start, End: p.Store.FindExtentEnd(log, damaged[0].Start)}}
+		extent := rangeset.Set{{Start: damaged[0].Start, End: p.Inventory.FindExtentEnd(log, damaged[0].Start)}}
 		if p.lacksDiskForPack(log, damaged[0].Start) {
 			p.postponeRanges(log, damaged.Intersect(extent))
 		} else {
-			jobs = append(jobs, &job{log: log, ranges: damaged.Intersect(extent), sources: sources})
+			jobs = append(jobs, &job{log: log, ranges: damaged.Intersect(extent), locations: locations})
 		}
 		damaged = damaged.Subtract(extent)
 	}
@@ -135,11 +133,11 @@ func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, sources []p
 
 // lacksDiskForPack reports whether this server has a pack at offset that it can neither repair in place nor replace.
 func (p *pass) lacksDiskForPack(log cluster.EpochID, offset uint64) bool {
-	id, isLocal := p.Store.FindPack(log, offset)
+	id, isLocal := p.Inventory.FindPack(log, offset)
 	if !isLocal {
 		return false
 	}
-	_, isAcceptable := p.Store.CheckPack(id)
+	_, isAcceptable := p.Restorer.CheckPack(id)
 	return !isAcceptable
 }
 
@@ -149,24 +147,23 @@ func (p *pass) postponeRanges(log cluster.EpochID, ranges rangeset.Set) {
 	p.postponedBytes += ranges.Length()
 }
 
-// listOffers returns the peers' packs that overlap ranges. The list is complete below listedEnd.
+// listOffers returns the sources' packs that overlap ranges. The list is complete below listedEnd.
 func (p *pass) listOffers(log cluster.EpochID, ranges rangeset.Set) (offers []packOffer, listedEnd uint64) {
 	ranges = ranges[:min(len(ranges), protocol.MaxListedPacks)]
 	listedEnd = ranges[len(ranges)-1].End
-	for _, peer := range p.listSources() {
-		if p.hasNoPacks[peer] {
+	for _, source := range p.listSources() {
+		if p.hasNoPacks[source] {
 			continue
 		}
-		var response protocol.PackListResponse
-		err := peer.Control.CallJSON(context.Background(), protocol.TypeListPacks, protocol.PackListRequest{Log: log, Ranges: ranges}, &response, holdingsTimeout)
-		p.hasNoPacks[peer] = err != nil || !response.HasPacks
+		response, err := source.ListPacks(protocol.PackListRequest{Log: log, Ranges: ranges})
+		p.hasNoPacks[source] = err != nil || !response.HasPacks
 		for _, location := range response.Packs {
 			index := slices.IndexFunc(offers, func(offer packOffer) bool { return offer.Range == location.Range })
 			if index < 0 {
 				index = len(offers)
 				offers = append(offers, packOffer{Range: location.Range})
 			}
-			offers[index].sources = append(offers[index].sources, packSource{peer, location.DiskID, location.IsDiskBusy})
+			offers[index].locations = append(offers[index].locations, packLocation{source, location.DiskID, location.IsDiskBusy})
 		}
 		if count := len(response.Packs); count >= protocol.MaxListedPacks {
 			listedEnd = min(listedEnd, response.Packs[count-1].Range.End)
@@ -178,7 +175,7 @@ func (p *pass) listOffers(log cluster.EpochID, ranges rangeset.Set) (offers []pa
 }
 
 func (p *pass) rankOffer(log cluster.EpochID, offer packOffer) int {
-	if _, isAcceptable := p.Store.CheckPack(pack.ID{Log: log, Range: offer.Range}); isAcceptable {
+	if _, isAcceptable := p.Restorer.CheckPack(pack.ID{Log: log, Range: offer.Range}); isAcceptable {
 		return 0
 	}
 	return 1

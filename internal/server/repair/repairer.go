@@ -88,7 +88,7 @@ func (r *Repairer) findWatermark(view *epoch.View) uint64 {
 	if view.Replica != nil {
 		return view.Replica.Watermark()
 	}
-	watermark := r.Store.State(view.Projection.ID()).RecordedWatermark
+	watermark := r.Inventory.State(view.Projection.ID()).RecordedWatermark
 	for _, peer := range r.Topology.Snapshot().Peers {
 		if heartbeat := peer.LastHeartbeat(); heartbeat.Epoch == view.Projection.ID() {
 			watermark = max(watermark, heartbeat.Watermark)
@@ -103,11 +103,11 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 	watermark := r.findWatermark(view)
 	chain := r.Topology.Snapshot().Chain
 	// The check marks what it finds before it ends, so its state is read first.
-	unreliable, isChecked := r.Store.ListUnreliable()
+	unreliable, isChecked := r.Inventory.ListUnreliable()
 	deficit.IsUnchecked = !isChecked
 	var unsettled []uint64
 	if chain != nil && view.Projection != nil {
-		unsettled = r.coverage.ListUnsettled(view.History, r.Store.RegressionCount(), r.Held)
+		unsettled = r.coverage.ListUnsettled(view.History, r.Inventory.RegressionCount(), r.Held)
 		deficit.VisibleBytes = view.History.SealedBytes() + watermark
 	}
 	for _, number := range unsettled {
@@ -167,7 +167,7 @@ func (r *Repairer) Run() {
 }
 
 func (r *Repairer) repairDeficit() (hasProgress bool) {
-	hasProgress, err := r.runPass(r.pacer, func() (logs []missingLog) {
+	listMissing := func() (logs []missingLog) {
 		view := r.Epochs.View()
 		for _, missing := range r.MeasureDeficit(view).Missing {
 			// salvageLogs fetches a declared loss only if some server's copy has changed.
@@ -176,7 +176,11 @@ func (r *Repairer) repairDeficit() (hasProgress bool) {
 			}
 		}
 		return logs
-	})
+	}
+	hasProgress, err := r.runPass(r.pacer, nil, listMissing)
+	if fallbacks := r.listFallbackSources(); !hasProgress && len(fallbacks) > 0 {
+		hasProgress, err = r.runPass(r.pacer, fallbacks, listMissing)
+	}
 	if err != nil {
 		r.Logger.Warn("repair failed", "error", err)
 	}

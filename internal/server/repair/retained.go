@@ -14,7 +14,7 @@ import (
 // The servers exchange their retained names, so that a name that one catalog knew outlasts its server.
 
 func (r *Repairer) computeRetainedDigest(log cluster.EpochID) cluster.RowDigest {
-	return r.Store.State(log).RetainedNames.ComputeDigest(rangeset.Range{End: math.MaxUint64})
+	return r.Inventory.State(log).RetainedNames.ComputeDigest(rangeset.Range{End: math.MaxUint64})
 }
 
 // copyRetainedNames adds the names of each peer that may have others than this server.
@@ -36,7 +36,7 @@ func (a *salvageAttempt) copyRetainedNamesFrom(peer *topology.Peer) error {
 			return err
 		}
 		if len(page) == 0 {
-			return a.Store.UpdateRetainedNames(a.log, names)
+			return a.LossRecords.UpdateRetainedNames(a.log, names)
 		}
 		names = append(names, page...)
 	}
@@ -44,8 +44,8 @@ func (a *salvageAttempt) copyRetainedNamesFrom(peer *topology.Peer) error {
 
 // removeRestoredNames drops the retained names of the ranges that repair has restored.
 func (r *Repairer) removeRestoredNames() {
-	for _, log := range r.Store.ListRetainedLogs() {
-		if err := r.Store.UpdateRetainedNames(log, nil); err != nil {
+	for _, log := range r.LossRecords.ListRetainedLogs() {
+		if err := r.LossRecords.UpdateRetainedNames(log, nil); err != nil {
 			r.Logger.Warn("removing the retained names of restored records failed", "epoch", log.Number, "error", err)
 		}
 	}

@@ -79,7 +79,7 @@ func (r *Repairer) ListSalvaged(log cluster.EpochID) rangeset.Set {
 	if len(result.salvaged) == 0 {
 		return nil
 	}
-	damaged, _ := r.Store.ListDamagedCopies(log)
+	damaged, _ := r.Inventory.ListDamagedCopies(log)
 	return result.salvaged.Subtract(result.damaged.Subtract(damaged)).Intersect(r.listLostRanges(log.Number))
 }
 
@@ -87,11 +87,11 @@ func (r *Repairer) ListSalvaged(log cluster.EpochID) rangeset.Set {
 func (r *Repairer) ReportDamage(log cluster.EpochID) protocol.DamageReport {
 	hasAllDisks := r.hasCheckedAllDisks()
 	report := protocol.DamageReport{Held: r.Held(log), Salvaged: r.ListSalvaged(log), RetainedDigest: r.computeRetainedDigest(log)}
-	report.Damaged, report.Version = r.Store.ListDamagedCopies(log)
+	report.Damaged, report.Version = r.Inventory.ListDamagedCopies(log)
 	if hasAllDisks {
 		report.Examined = r.findSalvageResult(log).examined
 	}
-	for _, partial := range r.Store.State(log).PartialPacks {
+	for _, partial := range r.Inventory.State(log).PartialPacks {
 		if partial.Digest != nil {
 			report.PartialPacks = append(report.PartialPacks, cluster.UnidentifiedLoss{Epoch: log.Number, Range: partial.Range, Digest: *partial.Digest})
 		}
@@ -100,8 +100,8 @@ func (r *Repairer) ReportDamage(log cluster.EpochID) protocol.DamageReport {
 }
 
 func (r *Repairer) hasCheckedAllDisks() bool {
-	_, isChecked := r.Store.ListUnreliable()
-	return isChecked && r.Store.Health().HasAllDisks
+	_, isChecked := r.Inventory.ListUnreliable()
+	return isChecked && r.Inventory.Health().HasAllDisks
 }
 
 // ListRecords answers a peer. It blocks.
@@ -109,7 +109,7 @@ func (r *Repairer) ListRecords(target protocol.LogRange) (list protocol.RecordLi
 	if err := checkAligned(target.Range); err != nil {
 		return list, err
 	}
-	list.Entries, list.End, list.IsKnown = r.Store.ListRecords(target.Log, target.Range)
+	list.Entries, list.End, list.IsKnown = r.Reader.ListRecords(target.Log, target.Range)
 	for count := maxListedRecords; count < len(list.Entries); count++ {
 		if start := list.Entries[count].Location.Batch.Start; start > list.Entries[count-1].Location.Batch.Start {
 			list.Entries, list.End = list.Entries[:count], start
@@ -128,10 +128,10 @@ func (r *Repairer) salvageLogs() {
 			return
 		}
 		r.salvageLog(view, log)
-		if err := r.Store.CreatePlaceholders(log, r.ListSalvaged(log)); err != nil {
+		if err := r.Salvager.CreatePlaceholders(log, r.ListSalvaged(log)); err != nil {
 			r.Logger.Warn("creating the placeholder of a lost pack failed", "epoch", log.Number, "error", err)
 		}
-		r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
+		r.Salvager.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
 	}
 	r.saveSalvageResults()
 }
@@ -141,14 +141,14 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	input := salvageInput{unheld: r.Held(log).Gaps(visible), hasAllDisks: r.hasCheckedAllDisks(), reports: map[string]peerReport{}}
 	input.declared = input.unheld.Intersect(r.listLostRanges(log.Number))
 	// A pass restores the other Damaged ranges, from damaged copies too.
-	input.unheld = input.declared.Union(r.Store.State(log).Indexed.Gaps(visible))
+	input.unheld = input.declared.Union(r.Inventory.State(log).Indexed.Gaps(visible))
 	if len(input.unheld) == 0 {
 		return
 	}
-	input.local.Damaged, input.local.Version = r.Store.ListDamagedCopies(log)
+	input.local.Damaged, input.local.Version = r.Inventory.ListDamagedCopies(log)
 	input.local.RetainedDigest = r.computeRetainedDigest(log)
-	input.unrepairedPacks = r.Store.ListUnrepairedPacks(log, input.declared)
-	input.partialPacks = r.Store.State(log).PartialPacks
+	input.unrepairedPacks = r.Salvager.ListUnrepairedPacks(log, input.declared)
+	input.partialPacks = r.Inventory.State(log).PartialPacks
 	snapshot := r.Topology.Snapshot()
 	input.peerCount = len(snapshot.Peers)
 	var peers []*topology.Peer
@@ -226,18 +226,18 @@ func (a *salvageAttempt) listUncopied(damaged rangeset.Set) rangeset.Set {
 }
 
 func (a *salvageAttempt) listGaps(ranges rangeset.Set) rangeset.Set {
-	return ranges.Subtract(a.Store.State(a.log).Indexed)
+	return ranges.Subtract(a.Inventory.State(a.log).Indexed)
 }
 
 func (a *salvageAttempt) listAmbiguousGaps() rangeset.Set {
-	ambiguous := a.Store.State(a.log).Ambiguous
+	ambiguous := a.Inventory.State(a.log).Ambiguous
 	return slices.DeleteFunc(slices.Clone(a.listGaps(a.unheld)), func(gap rangeset.Range) bool { return !slices.ContainsFunc(ambiguous, gap.Overlaps) })
 }
 
 // resolveAmbiguousBatches adopts the ambiguous batches that follow a repaired one.
 func (a *salvageAttempt) resolveAmbiguousBatches() (err error) {
 	for _, gap := range a.listAmbiguousGaps() {
-		err = errors.Join(err, a.Store.AdoptCorrupt(a.log, gap))
+		err = errors.Join(err, a.Restorer.AdoptCorrupt(a.log, gap))
 	}
 	return err
 }
@@ -248,7 +248,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 		result.examined = a.declared
 	}
 	for _, gap := range a.listGaps(a.declared) {
-		if a.Store.AdoptCorrupt(a.log, gap) != nil {
+		if a.Restorer.AdoptCorrupt(a.log, gap) != nil {
 			result.examined = nil
 		}
 	}
@@ -261,17 +261,17 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	}
 	// A pack is copied as a file, because its runs stay readable beside a batch that it cannot reproduce.
 	if offered := held.Union(partial).Intersect(a.declared); len(a.listGaps(offered)) > 0 {
-		_, a.err = a.runPass(a.pacer, func() []missingLog { return []missingLog{a.newMissingLog(view, a.log, a.listGaps(offered))} })
+		_, a.err = a.runPass(a.pacer, nil, func() []missingLog { return []missingLog{a.newMissingLog(view, a.log, a.listGaps(offered))} })
 	}
 	mode := fillMode{class: diskqueue.Repair, pacer: a.pacer, readsPacks: true, onFetchError: a.recordFetchError}
-	a.err = errors.Join(a.err, a.restoreRanges(a.log, a.declared, a.peers, mode))
+	a.err = errors.Join(a.err, a.restoreRanges(a.log, a.declared, a.newPeerSources(a.peers), mode))
 	for _, gap := range a.listGaps(partial.Subtract(held)) {
-		a.err = errors.Join(a.err, a.Store.SalvageGap(a.log, gap, a.newFetch(a.log, a.peers, mode), a.fetchRecords))
+		a.err = errors.Join(a.err, a.Salvager.SalvageGap(a.log, gap, a.newFetch(a.log, a.newPeerSources(a.peers), mode), a.fetchRecords))
 	}
 	a.unpackPacks(a.listExamined(result.examined), mode)
 	a.repairDeclaredPacks()
 	a.err = errors.Join(a.err, a.copyRetainedNames())
-	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
+	result.damaged, result.version = a.Inventory.ListDamagedCopies(a.log)
 	if a.err == nil {
 		result.salvaged = a.listProven(result.examined).Subtract(a.listUncopied(result.damaged))
 	}
@@ -281,9 +281,9 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 
 // unpackPacks completes the packs that overlap examined from the peers' batches, where their blocks have not sufficed.
 func (a *salvageAttempt) unpackPacks(examined rangeset.Set, mode fillMode) {
-	for _, location := range a.Store.ListPacks(a.log, examined).Packs {
+	for _, location := range a.Inventory.ListPacks(a.log, examined).Packs {
 		id := pack.ID{Log: a.log, Range: location.Range}
-		if err := a.Store.UnpackDamaged(id, examined, a.newFetch(a.log, a.peers, mode), a.fetchRecords); err != nil {
+		if err := a.Salvager.UnpackDamaged(id, examined, a.newFetch(a.log, a.newPeerSources(a.peers), mode), a.fetchRecords); err != nil {
 			a.Logger.Warn("replacing a damaged pack with a segment failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
 			a.hasFailedPack = true
 		}
@@ -312,11 +312,11 @@ func (a *salvageAttempt) listProven(examined rangeset.Set) (proven rangeset.Set)
 }
 
 // recordFetchError ignores the refusal of a peer that has not indexed the range.
-func (a *salvageAttempt) recordFetchError(peer *topology.Peer, request protocol.FetchRequest, err error) {
+func (a *salvageAttempt) recordFetchError(source Source, request protocol.FetchRequest, err error) {
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	isOffered := a.reports[peer.Name].listOffered().ContiguousEnd(request.Range.Start) > request.Range.Start
+	isOffered := a.reports[source.Name()].listOffered().ContiguousEnd(request.Range.Start) > request.Range.Start
 	if request.Mode != protocol.FetchRaw || !isRefusal || refusal.Code == protocol.Overloaded || isOffered {
-		a.failedPeers[peer.Name] = true
+		a.failedPeers[source.Name()] = true
 	}
 }
 

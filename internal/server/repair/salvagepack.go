@@ -14,12 +14,13 @@ import (
 
 // repairDeclaredPacks copies what the peers have of the damaged packs in the declared ranges: blocks, indexes and catalog rows.
 func (a *salvageAttempt) repairDeclaredPacks() {
-	for _, id := range a.Store.ListDamagedPacks(a.log, a.declared) {
-		if !a.newPackFetcher(id).repairDeclaredPack() {
+	for _, id := range a.Salvager.ListDamagedPacks(a.log, a.declared) {
+		fetcher := &packFetcher{Repairer: a.Repairer, id: id, sources: a.newPeerSources(a.listPackOwners(id))}
+		if !fetcher.repairDeclaredPack() {
 			a.hasFailedPack = true
 		}
 	}
-	for _, partial := range a.Store.State(a.log).PartialPacks {
+	for _, partial := range a.Inventory.State(a.log).PartialPacks {
 		if !slices.ContainsFunc(a.declared, partial.Overlaps) {
 			continue
 		}
@@ -30,18 +31,17 @@ func (a *salvageAttempt) repairDeclaredPacks() {
 	}
 }
 
-// newPackFetcher asks the peers that may have the pack id.
-func (a *salvageAttempt) newPackFetcher(id pack.ID) *packFetcher {
-	sources := slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
+// listPackOwners returns the peers that may have the pack id.
+func (a *salvageAttempt) listPackOwners(id pack.ID) []*topology.Peer {
+	return slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
 		return !slices.ContainsFunc(a.reports[peer.Name].listOffered(), id.Overlaps)
 	})
-	return &packFetcher{Repairer: a.Repairer, id: id, peers: sources}
 }
 
 // repairDeclaredPack repairs the pack in place, writes its missing and damaged substitutes, and logs a failure.
 func (f *packFetcher) repairDeclaredPack() (isDone bool) {
 	// Without a header, the repair needs the substitutes.
-	err := errors.Join(f.Store.SubstituteLostRows(f.id, f.fetchCopies), f.Store.RepairPack(f.id, f.fetchCopies))
+	err := errors.Join(f.Salvager.SubstituteLostRows(f.id, f.fetchCopies), f.Salvager.RepairPack(f.id, f.fetchCopies))
 	if err == nil && !f.hasFailed.Load() {
 		return true
 	}
@@ -51,8 +51,8 @@ func (f *packFetcher) repairDeclaredPack() (isDone bool) {
 
 // copyRows adds the rows of each peer whose digest of the partial pack id may differ, and leaves the local digest known.
 func (a *salvageAttempt) copyRows(id pack.ID) (err error) {
-	for _, peer := range a.newPackFetcher(id).peers {
-		partialPacks := a.Store.State(id.Log).PartialPacks
+	for _, peer := range a.listPackOwners(id) {
+		partialPacks := a.Inventory.State(id.Log).PartialPacks
 		index := slices.IndexFunc(partialPacks, func(partial storage.PartialPack) bool { return partial.Range == id.Range })
 		if index < 0 {
 			return err
@@ -62,7 +62,7 @@ func (a *salvageAttempt) copyRows(id pack.ID) (err error) {
 			err = errors.Join(err, a.copyRowsFrom(peer, id))
 		}
 	}
-	return errors.Join(err, a.Store.ComputeRowDigest(id))
+	return errors.Join(err, a.Salvager.ComputeRowDigest(id))
 }
 
 func (a *salvageAttempt) copyRowsFrom(peer *topology.Peer, id pack.ID) error {
@@ -76,7 +76,7 @@ func (a *salvageAttempt) copyRowsFrom(peer *topology.Peer, id pack.ID) error {
 		rows = append(rows, page.Rows...)
 		isComplete = isComplete && page.IsComplete
 		if len(page.NextKey) == 0 {
-			return a.Store.AddPackRows(id, rows, isComplete)
+			return a.Salvager.AddPackRows(id, rows, isComplete)
 		}
 		request.FirstKey = page.NextKey
 	}

@@ -36,7 +36,7 @@ func (r *Repairer) checkDisk(diskID string, cursor protocol.DiskCursor, stepByte
 	watermark := r.findWatermark(view)
 	for number := max(cursor.Epoch, 1); number <= view.History.Length(); number++ {
 		log := view.History.FindID(number)
-		result, err := r.Store.Scrub(storage.ScrubRequest{
+		result, err := r.Scrubber.Scrub(storage.ScrubRequest{
 			DiskID: diskID, Log: log, Cursor: cursor, Length: view.History.VisibleLength(log, watermark), StepBytes: stepBytes,
 		})
 		if err != nil || result.Next != (protocol.DiskCursor{}) {
@@ -50,7 +50,7 @@ func (r *Repairer) checkDisk(diskID string, cursor protocol.DiskCursor, stepByte
 // StartScrubbers reads each disk again and again, at an equal share of bytesPerSecond, until
 // Runtime stops. It leaves what it finds damaged to Run.
 func (r *Repairer) StartScrubbers(bytesPerSecond uint64) {
-	disks := r.Store.Health().Disks
+	disks := r.Inventory.Health().Disks
 	for _, status := range disks {
 		if status.ID != "" {
 			r.Runtime.Go((&scrubber{Repairer: r, diskID: status.ID, bytesPerSecond: float64(bytesPerSecond) / float64(len(disks))}).run)
@@ -86,7 +86,7 @@ func (s *scrubber) run() {
 
 // runStep returns the delay before the next step.
 func (s *scrubber) runStep() time.Duration {
-	disks := s.Store.Health().Disks
+	disks := s.Inventory.Health().Disks
 	index := slices.IndexFunc(disks, func(status protocol.DiskStatus) bool { return status.ID == s.diskID })
 	if index < 0 || disks[index].State == protocol.DiskMissing || disks[index].State == protocol.DiskFailed {
 		return scrubPassDelay
@@ -127,7 +127,7 @@ func (s *scrubber) hasWriteBacklog() bool {
 }
 
 func (s *scrubber) loadState() {
-	state := s.Store.LoadScrubState(s.diskID)
+	state := s.Scrubber.LoadScrubState(s.diskID)
 	if state.PassStartTime.IsZero() {
 		state.PassStartTime = s.Runtime.Now()
 	}
@@ -140,7 +140,7 @@ func (s *scrubber) setState(state storage.ScrubState) {
 }
 
 func (s *scrubber) saveState() {
-	if err := s.Store.SaveScrubState(s.diskID, s.state); err != nil {
+	if err := s.Scrubber.SaveScrubState(s.diskID, s.state); err != nil {
 		s.Logger.Warn("saving the scrub position failed", "disk", s.diskID, "error", err)
 	}
 	s.saveTime = s.Runtime.Now()

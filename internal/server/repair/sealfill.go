@@ -42,10 +42,10 @@ func (r *Repairer) fillForSeal(target protocol.LogRange) error {
 // fillAndRecordFailures is Fill. If no peer supplies target, it adds those that offered it to failedFills.
 func (r *Repairer) fillAndRecordFailures(target protocol.LogRange) error {
 	failures := map[string]*failedFill{}
-	err := r.fillTarget(target, fillMode{class: diskqueue.Live, onSourceFailure: func(peer *topology.Peer) {
-		failures[peer.Name] = &failedFill{target, peer.LastHeartbeat().Incarnation}
-		// The fault may affect only this connection, as when a firewall has dropped its state.
-		peer.Bulk.DisconnectIfSilent(fetchTimeout)
+	err := r.fillTarget(target, fillMode{class: diskqueue.Live, onSourceFailure: func(source Source) {
+		if peer := r.Topology.Snapshot().FindPeer(source.Name()); peer != nil {
+			failures[peer.Name] = &failedFill{target, peer.LastHeartbeat().Incarnation}
+		}
 	}})
 	if errors.Is(err, protocol.DataLost) {
 		for name, failure := range failures {

@@ -1,96 +1,119 @@
 package repair
 
 import (
+	"context"
+	"slices"
+	"time"
+
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// Held returns the ranges of a log that this server holds.
-func (r *Repairer) Held(log cluster.EpochID) rangeset.Set {
-	state := r.Store.State(log)
-	return state.Indexed.Subtract(state.Damaged)
+// Source supplies copies of a chain's logs. Repair verifies every byte of them, and a Source
+// proves nothing by what it lacks.
+//
+// A Source is safe for concurrent use, and equals another value for the same source under ==.
+// It returns a refusal as a *protocol.Error. Any other error means that it did not answer.
+type Source interface {
+	// Name identifies the source in messages.
+	Name() string
+	// ListHoldings returns the ranges of whole batches that the source has of log, or none if it does not answer.
+	ListHoldings(log cluster.EpochID) rangeset.Set
+	// ListPacks returns the first packs that overlap request.Ranges.
+	ListPacks(request protocol.PackListRequest) (protocol.PackListResponse, error)
+	// StartLogFetch requests log bytes without blocking. A source may refuse every mode but FetchRaw.
+	StartLogFetch(request protocol.FetchRequest) PendingFetch
+	// StartPackFetch requests blocks of a pack's file without blocking.
+	StartPackFetch(request protocol.PackFetchRequest) PendingFetch
 }
 
-// ServeFetch answers a peer's request for log bytes. It blocks.
-func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRequest) {
-	if fetch.Mode != protocol.FetchAdopt {
-		fetch.Range.End = fetch.Range.Start + min(fetch.Range.Length(), batch.MaxBytes)
-	}
-	err := request.ReserveResponse(int(min(fetch.Range.Length(), batch.MaxBytes)))
-	var data *buffer.Buffer
-	if err == nil {
-		data, err = r.answerFetch(diskqueue.NewReader(request.Caller(), fetch.Range.Length()), fetch)
-	}
-	if err != nil {
-		request.Fail(err)
-		return
-	}
-	request.Reply(nil, data)
+// PendingFetch is a request to a Source. Its caller ends it with one call of either method.
+type PendingFetch interface {
+	// Wait returns the bytes, which the caller releases. It fails once none has arrived for timeout.
+	Wait(timeout time.Duration) (*buffer.Buffer, error)
+	// Abandon discards the result without blocking.
+	Abandon()
 }
 
-// answerFetch schedules as reader the reads that a peer makes for its clients.
-func (r *Repairer) answerFetch(reader diskqueue.Requester, fetch protocol.FetchRequest) (data *buffer.Buffer, err error) {
-	switch {
-	case fetch.Range.IsEmpty():
-		err = protocol.Errorf(protocol.InvalidArgument, "range %v is empty", fetch.Range)
-	case fetch.AvoidsPacks && len(r.Store.ListPacks(fetch.Log, rangeset.Set{fetch.Range}).Packs) > 0:
-		err = protocol.Errorf(protocol.Unavailable, "range %v of log %v is in a pack", fetch.Range, fetch.Log)
-	case fetch.Mode == protocol.FetchBlocks:
-		data, err = r.readBlocks(reader, fetch.LogRange)
-	case fetch.Mode == protocol.FetchCopies:
-		data, err = r.readCopies(reader, fetch.LogRange)
-	case fetch.Mode == protocol.FetchFragment:
-		data, err = r.Store.ReadFragment(fetch.Log, protocol.Fragment{Segment: fetch.Segment, Range: fetch.Range})
-	case checkAligned(fetch.Range) != nil:
-		err = checkAligned(fetch.Range)
-	case fetch.Mode == protocol.FetchCheck:
-		_, err = r.Store.Verify(diskqueue.Repair, fetch.Log, fetch.Range)
-	case fetch.Mode == protocol.FetchAdopt:
-		err = r.Store.AdoptCorrupt(fetch.Log, fetch.Range)
-	case fetch.IsUrgent:
-		data, err = r.readBatches(diskqueue.Live, fetch.LogRange)
-	default:
-		data, err = r.readBatches(diskqueue.Repair, fetch.LogRange)
-	}
-	return data, err
+// listPeerSources returns the answering peers, starting at a random one to spread the reads.
+func (r *Repairer) listPeerSources() []Source {
+	peers := r.Topology.Snapshot().ListAnsweringPeers()
+	first := r.Runtime.Uint64() % uint64(max(len(peers), 1))
+	return r.newPeerSources(slices.Concat(peers[first:], peers[:first]))
 }
 
-func checkAligned(r rangeset.Range) error {
-	if r.IsEmpty() || (r.Start|r.End)%batch.Alignment != 0 {
-		return protocol.Errorf(protocol.InvalidArgument, "range %v is empty or not aligned to %d", r, batch.Alignment)
+func (r *Repairer) listFallbackSources() []Source {
+	if r.ListFallbackSources == nil {
+		return nil
 	}
-	return nil
+	return r.ListFallbackSources()
 }
 
-func (r *Repairer) readBatches(class diskqueue.Class, batches protocol.LogRange) (*buffer.Buffer, error) {
-	data, err := r.Store.ReadRaw(class, batches.Log, batches.Range)
-	if err == nil {
-		r.Store.SubstituteUnusedBatches(class, batches.Log, batches.Range.Start, data.Bytes)
+func (r *Repairer) newPeerSources(peers []*topology.Peer) (sources []Source) {
+	for _, peer := range peers {
+		sources = append(sources, NewPeerSource(r.Runtime, peer))
 	}
-	return data, err
+	return sources
 }
 
-func (r *Repairer) readBlocks(reader diskqueue.Requester, blocks protocol.LogRange) (*buffer.Buffer, error) {
-	data := buffer.Get(int(blocks.Range.Length()))
-	if err := r.Store.ReadAt(reader, blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
-		data.Release()
-		return nil, err
-	}
-	return data, nil
+// peerSource is a Source that speaks the servers' protocol.
+type peerSource struct {
+	runtime *platform.TaskGroup
+	peer    *topology.Peer
 }
 
-func (r *Repairer) readCopies(reader diskqueue.Requester, block protocol.LogRange) (*buffer.Buffer, error) {
-	copies, err := r.Store.ReadCopies(reader, block.Log, block.Range)
-	if err != nil {
-		return nil, err
+// NewPeerSource returns the Source that uses the connections of peer.
+func NewPeerSource(runtime *platform.TaskGroup, peer *topology.Peer) Source {
+	return peerSource{runtime, peer}
+}
+
+func (s peerSource) Name() string { return s.peer.Name }
+
+func (s peerSource) ListHoldings(log cluster.EpochID) (held rangeset.Set) {
+	if s.peer.Control.CallJSON(context.Background(), protocol.TypeHoldings, log, &held, holdingsTimeout) != nil {
+		return nil
 	}
-	if len(copies) > transport.MaxBodyBytes {
-		return nil, protocol.Errorf(protocol.TooLarge, "the copies of range %v have %d bytes, the limit is %d", block.Range, len(copies), transport.MaxBodyBytes)
+	return held
+}
+
+func (s peerSource) ListPacks(request protocol.PackListRequest) (response protocol.PackListResponse, err error) {
+	err = s.peer.Control.CallJSON(context.Background(), protocol.TypeListPacks, request, &response, holdingsTimeout)
+	return response, err
+}
+
+func (s peerSource) StartLogFetch(request protocol.FetchRequest) PendingFetch {
+	return s.startFetch(s.peer.SelectFetchClient(request), protocol.TypeFetch, request)
+}
+
+func (s peerSource) StartPackFetch(request protocol.PackFetchRequest) PendingFetch {
+	return s.startFetch(s.peer.Bulk, protocol.TypeFetchPack, request)
+}
+
+func (s peerSource) startFetch(client *transport.Client, requestType protocol.Type, request any) PendingFetch {
+	return peerFetch{client, client.Start(requestType, transport.EncodeJSON(request), nil, s.runtime.NewSignal())}
+}
+
+type peerFetch struct {
+	client *transport.Client
+	call   *transport.Call
+}
+
+func (f peerFetch) Wait(timeout time.Duration) (*buffer.Buffer, error) {
+	isDone := f.call.Wait(context.Background(), timeout)
+	body, err := f.call.Finish()
+	if !isDone {
+		// The fault may affect only this connection, as when a firewall has dropped its state.
+		f.client.DisconnectIfSilent(timeout)
 	}
-	return buffer.Copy(copies), nil
+	return body, err
+}
+
+func (f peerFetch) Abandon() {
+	body, _ := f.call.Finish()
+	body.Release()
 }

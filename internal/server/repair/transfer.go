@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -9,10 +8,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
-	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // fetchDepth is the number of chunks in flight, so that the source's reads, the
@@ -29,19 +26,19 @@ const (
 	calibrationDuration = 500 * time.Millisecond
 )
 
-// errSourceFailed marks the failures after which another peer is tried.
+// errSourceFailed marks the failures after which another source is tried.
 var errSourceFailed = errors.New("source failed")
 
-// transfer copies a range of whole batches from one peer. Chunks ignore batch
+// transfer copies a range of whole batches from one source. Chunks ignore batch
 // boundaries, so they can be requested before the previous ones have arrived.
 type transfer struct {
 	*Repairer
-	peer *topology.Peer
-	mode fillMode
+	source Source
+	mode   fillMode
 	// unwritten starts at a batch boundary. unrequested is a suffix of it.
 	unwritten   protocol.LogRange
 	unrequested rangeset.Range
-	fetches     []pendingFetch
+	fetches     []pendingChunk
 	// partial is nil, or holds the first partialBytes of the first unwritten batch.
 	partial      *buffer.Buffer
 	partialBytes int
@@ -49,15 +46,15 @@ type transfer struct {
 	minimumChunkBytes uint64
 }
 
-type pendingFetch struct {
-	call   *transport.Call
+type pendingChunk struct {
+	PendingFetch
 	length uint64
 }
 
 // copyRange skips the batches that another task stores in the meantime.
-func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, mode fillMode) error {
+func (r *Repairer) copyRange(source Source, target protocol.LogRange, mode fillMode) error {
 	for previous := (rangeset.Range{}); ; {
-		target.Range.Start = r.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start)
+		target.Range.Start = r.Inventory.State(target.Log).Indexed.ContiguousEnd(target.Range.Start)
 		if target.Range.IsEmpty() {
 			return nil
 		}
@@ -65,7 +62,7 @@ func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, mode
 			return fmt.Errorf("%w: the first batch in range %v of log %v overlaps a stored one", errSourceFailed, target.Range, target.Log)
 		}
 		previous = target.Range
-		t := &transfer{Repairer: r, peer: peer, mode: mode, unwritten: target, unrequested: target.Range}
+		t := &transfer{Repairer: r, source: source, mode: mode, unwritten: target, unrequested: target.Range}
 		if err := t.run(); err != nil {
 			return err
 		}
@@ -90,7 +87,7 @@ func (t *transfer) run() error {
 		if err != nil {
 			return err
 		}
-		if t.Runtime.Now().Sub(startTime) > calibrationDuration && !t.mode.readsPacks && t.Store.HasSeekLimitedWriter(t.unwritten.Log) {
+		if t.Runtime.Now().Sub(startTime) > calibrationDuration && !t.mode.readsPacks && t.Writer.HasSeekLimitedWriter(t.unwritten.Log) {
 			t.minimumChunkBytes = hardDiskChunkBytes
 		}
 		t.mode.pacer.waitAfter(uint64(sizeBytes))
@@ -99,14 +96,14 @@ func (t *transfer) run() error {
 }
 
 func (t *transfer) startFetches() {
-	gaps := t.Store.State(t.unwritten.Log).Indexed.Gaps(t.unrequested)
+	gaps := t.Inventory.State(t.unwritten.Log).Indexed.Gaps(t.unrequested)
 	if len(gaps) == 0 || gaps[0].Start != t.unrequested.Start {
 		return
 	}
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
 		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+max(t.mode.selectChunkBytes(), t.minimumChunkBytes), gaps[0].End)}
 		request := t.mode.newFetchRequest(t.unwritten.Log, chunk)
-		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, t.Runtime.NewSignal()), chunk.Length()})
+		t.fetches = append(t.fetches, pendingChunk{t.source.StartLogFetch(request), chunk.Length()})
 		t.unrequested.Start = chunk.End
 	}
 }
@@ -118,8 +115,7 @@ func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
 		t.urgentFetchCount.Add(1)
 		defer t.finishUrgentFetch()
 	}
-	fetch.call.Wait(context.Background(), t.mode.selectTimeout())
-	chunk, err := fetch.call.Finish()
+	chunk, err := fetch.Wait(t.mode.selectTimeout())
 	if err == nil && uint64(len(chunk.Bytes)) != fetch.length {
 		defer chunk.Release()
 		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk.Bytes), fetch.length)
@@ -143,8 +139,7 @@ func (r *Repairer) IsFetching() bool {
 
 func (t *transfer) abandonFetches() {
 	for _, fetch := range t.fetches {
-		chunk, _ := fetch.call.Finish()
-		chunk.Release()
+		fetch.Abandon()
 	}
 	t.repairedBytes.Add(uint64(t.partialBytes))
 	t.partial.Release()
@@ -152,12 +147,12 @@ func (t *transfer) abandonFetches() {
 
 func (t *transfer) writeBatches(batches []*batch.Batch) error {
 	if t.mode.isForReceipt {
-		return t.Store.WriteForReceipt(batches)
+		return t.Writer.WriteForReceipt(batches)
 	}
 	if t.mode.class == diskqueue.Live {
-		return t.Store.WriteIntoMargin(batches)
+		return t.Writer.WriteIntoMargin(batches)
 	}
-	return t.Store.WriteInBackground(batches)
+	return t.Writer.WriteInBackground(batches)
 }
 
 // writeChunk verifies and stores the batches that end in data, up to a damaged one.
@@ -202,7 +197,7 @@ func (t *transfer) writeChunk(data []byte) error {
 	}
 	// The source stops offering the batch once it has seen the damage itself.
 	suspect := protocol.LogRange{Log: t.unwritten.Log, Range: rangeset.Range{Start: t.unwritten.Range.Start, End: t.unwritten.Range.Start + batch.Alignment}}
-	body, _ := t.peer.Fetch(protocol.FetchRequest{LogRange: suspect, Mode: protocol.FetchCheck}, fetchTimeout)
+	body, _ := t.source.StartLogFetch(protocol.FetchRequest{LogRange: suspect, Mode: protocol.FetchCheck}).Wait(fetchTimeout)
 	body.Release()
 	return fmt.Errorf("%w: %w", errSourceFailed, corruption)
 }

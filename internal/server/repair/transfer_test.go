@@ -21,6 +21,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -31,7 +32,10 @@ import (
 // largePayloadBytes spans several chunks.
 const largePayloadBytes = 2 << 20
 
-var testLog = cluster.EpochID{Number: 1, Checksum: 1}
+var (
+	testProjection = servertest.NewProjection(nil, nil, "source")
+	testLog        = testProjection.ID()
+)
 
 // source is a peer that holds testLog and records what is fetched from it.
 type source struct {
@@ -134,7 +138,10 @@ func (m *target) start() {
 	testutil.RequireNoError(m.t, err)
 	servers := []cluster.Server{{Name: "source", Address: "source:1"}, {Name: "target", Address: m.host.Address}}
 	testutil.RequireNoError(m.t, peers.InstallMap(cluster.NewMap("cluster", [][]cluster.Server{servers})))
-	m.Repairer = New(Config{Name: "target", Runtime: runtime, Logger: logger, Store: store, Topology: peers, Epochs: epochs})
+	m.Repairer = New(Config{
+		Name: "target", Runtime: runtime, Logger: logger, Topology: peers, Epochs: epochs,
+		Inventory: store, Reader: store, Writer: store, Restorer: store, Salvager: store, LossRecords: store, Scrubber: store,
+	})
 }
 
 func (m *target) kill() {
@@ -194,7 +201,7 @@ func TestTransferSkipsABatchThatAnotherTaskStores(t *testing.T) {
 	s := newSource(10)
 	runTarget(t, s, func(m *target) {
 		filled := s.batches[7]
-		s.beforeReply = func(rangeset.Range) error { return m.Store.WriteInBackground([]*batch.Batch{filled}) }
+		s.beforeReply = func(rangeset.Range) error { return m.Writer.WriteInBackground([]*batch.Batch{filled}) }
 		m.expectRepair(s.listHoldings().Subtract(rangeset.Set{filled.Range()}))
 	})
 }
@@ -208,7 +215,7 @@ func TestTransferContinuesWhenAnotherTaskStoresItsUnfinishedBatch(t *testing.T) 
 				if !requested.Overlaps(filled.Range()) {
 					return nil
 				}
-				return m.Store.WriteInBackground([]*batch.Batch{filled})
+				return m.Writer.WriteInBackground([]*batch.Batch{filled})
 			}
 			m.repairLog()
 			offsets, sentBytes := s.takeFetched()
@@ -227,14 +234,14 @@ func TestTransferLeavesASourceWhoseBatchOverlapsAStoredOne(t *testing.T) {
 	const lengthOffset = 60
 	binary.LittleEndian.PutUint32(s.data[lengthOffset:], uint32(s.batches[1].Range().End))
 	runTarget(t, s, func(m *target) {
-		testutil.RequireNoError(t, m.Store.WriteInBackground(s.batches[1:2]))
+		testutil.RequireNoError(t, m.Writer.WriteInBackground(s.batches[1:2]))
 		s.beforeReply = func(rangeset.Range) error {
 			if len(s.fetched) > 100 {
 				return protocol.Errorf(protocol.Unavailable, "too many fetches")
 			}
 			return nil
 		}
-		err := m.copyRange(m.Topology.Snapshot().Peers[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, fillMode{class: diskqueue.Repair})
+		err := m.copyRange(m.listPeerSources()[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, fillMode{class: diskqueue.Repair})
 		if _, sentBytes := s.takeFetched(); !errors.Is(err, errSourceFailed) || sentBytes != s.batches[0].Range().Length() {
 			t.Errorf("error = %v after %d bytes, expected a failed source after one copy of the first batch", err, sentBytes)
 		}

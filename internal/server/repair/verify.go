@@ -57,7 +57,7 @@ func checkAlignment(request protocol.VerifyRequest) error {
 
 // readDisks advances every disk from its cursor, and reports whether all have reached their end.
 func (r *Repairer) readDisks(cursors map[string]protocol.DiskCursor, response *protocol.VerifyResponse, hasTime func() bool) (isDone bool, err error) {
-	ids := r.Store.ListDiskIDs()
+	ids := r.Scrubber.ListDiskIDs()
 	stepBytes := min(verifyBufferBytes/uint64(max(len(ids), 1)), verifyStepBytes)
 	totals := make([]storage.ScrubResult, len(ids))
 	errs := make([]error, len(ids))
@@ -92,7 +92,7 @@ func (r *Repairer) repairNextRange(response *protocol.VerifyResponse) error {
 	isCountedByDisk := isIndexed && response.Disks != nil
 	if isIndexed && !isCountedByDisk {
 		step := target.Range.Intersect(rangeset.Range{End: target.Range.Start + verifyStepBytes})
-		next, err := r.Store.Verify(diskqueue.Scrub, target.Log, step)
+		next, err := r.Reader.Verify(diskqueue.Scrub, target.Log, step)
 		if err != nil {
 			return err
 		}
@@ -103,17 +103,17 @@ func (r *Repairer) repairNextRange(response *protocol.VerifyResponse) error {
 	listMissing := func() []missingLog {
 		return []missingLog{r.newMissingLog(r.Epochs.View(), target.Log, damaged.Subtract(r.Held(target.Log)))}
 	}
-	_, err := r.runPass(nil, listMissing)
+	_, err := r.runPass(nil, nil, listMissing)
 	if err == nil && len(damaged.Subtract(r.Held(target.Log))) > 0 {
 		r.Runtime.Sleep(reconnectionDelay)
-		_, err = r.runPass(nil, listMissing)
+		_, err = r.runPass(nil, r.listFallbackSources(), listMissing)
 	}
 	if err != nil {
 		return err
 	}
 	// Damage to a substitute, or to an index in a lost block, invalidates no further block, so it starts no salvage.
-	for _, id := range r.Store.ListDamagedPacks(target.Log, damaged.Intersect(r.listLostRanges(target.Log.Number))) {
-		(&packFetcher{Repairer: r, id: id, peers: r.listSources()}).repairDeclaredPack()
+	for _, id := range r.Salvager.ListDamagedPacks(target.Log, damaged.Intersect(r.listLostRanges(target.Log.Number))) {
+		(&packFetcher{Repairer: r, id: id, sources: r.listPeerSources()}).repairDeclaredPack()
 	}
 	response.Next = protocol.LogPosition{Epoch: target.Log.Number, Offset: target.Range.End}
 	response.UnrepairedBytes += damaged.Subtract(r.Held(target.Log)).Length()
@@ -135,7 +135,7 @@ func (r *Repairer) findNextRange(cursor protocol.LogPosition) (target protocol.L
 		if rest.IsEmpty() {
 			continue
 		}
-		gaps := r.Store.State(log).Indexed.Gaps(rest)
+		gaps := r.Inventory.State(log).Indexed.Gaps(rest)
 		if len(gaps) > 0 && gaps[0].Start == rest.Start {
 			return protocol.LogRange{Log: log, Range: gaps[0]}, false
 		}

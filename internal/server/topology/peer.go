@@ -83,13 +83,17 @@ func (p *Peer) LastHeartbeat() *protocol.Heartbeat {
 // IsSilent reports whether the last heartbeat had no response.
 func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
 
+// SelectFetchClient returns the connection that carries request.
+func (p *Peer) SelectFetchClient(request protocol.FetchRequest) *transport.Client {
+	if request.Mode == protocol.FetchBlocks || request.Mode == protocol.FetchCopies {
+		return p.Reads
+	}
+	return p.Bulk
+}
+
 // Fetch returns log bytes, which the caller verifies and releases.
 func (p *Peer) Fetch(request protocol.FetchRequest, timeout time.Duration) (*buffer.Buffer, error) {
-	client := p.Bulk
-	if request.Mode == protocol.FetchBlocks || request.Mode == protocol.FetchCopies {
-		client = p.Reads
-	}
-	return client.Call(context.Background(), protocol.TypeFetch, transport.EncodeJSON(request), nil, timeout)
+	return p.SelectFetchClient(request).Call(context.Background(), protocol.TypeFetch, transport.EncodeJSON(request), nil, timeout)
 }
 
 // Disconnect closes the data connections, failing their calls.
