@@ -91,7 +91,7 @@ func (s peerSource) StartLogFetch(request protocol.FetchRequest) PendingFetch {
 }
 
 func (s peerSource) StartPackFetch(request protocol.PackFetchRequest) PendingFetch {
-	return s.startFetch(s.peer.Bulk, protocol.TypeFetchPack, request)
+	return s.startFetch(s.peer.SelectCopyClient(), protocol.TypeFetchPack, request)
 }
 
 func (s peerSource) startFetch(client *transport.Client, requestType protocol.Type, request any) PendingFetch {

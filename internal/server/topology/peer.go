@@ -14,12 +14,18 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
+// copyConnectionCount lets that many cores at each end encrypt background repair.
+const copyConnectionCount = 1
+
 // Peer is another server of the same chain.
 type Peer struct {
 	Name, Address string
 	// Control carries heartbeats, confirmations and seals, which never wait behind
-	// data. Reads carries lookups and blocks for clients, and Bulk carries repair.
+	// data. Reads carries lookups and blocks for clients, and Bulk the copies that a seal or a receipt waits for.
 	Control, Reads, Bulk *transport.Client
+	// copyClients take turns to carry background repair. Each connects on its first use.
+	copyClients []*transport.Client
+	copyCount   atomic.Uint64
 
 	lastHeartbeat      atomic.Pointer[protocol.Heartbeat]
 	isSilent, isClosed atomic.Bool
@@ -31,6 +37,9 @@ func newPeer(runtime *platform.TaskGroup, network platform.Network, server clust
 		return transport.NewClient(runtime, peerNetwork{network, runtime, peer}, server.Address, "")
 	}
 	peer.Control, peer.Reads, peer.Bulk = newClient(), newClient(), newClient()
+	for range copyConnectionCount {
+		peer.copyClients = append(peer.copyClients, newClient())
+	}
 	return peer
 }
 
@@ -65,7 +74,7 @@ func (p *Peer) RecordHeartbeat(heartbeat *protocol.Heartbeat) {
 
 // SetRoundTrip extends the timeouts of later calls to the peer by roundTrip.
 func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
-	for _, client := range []*transport.Client{p.Control, p.Reads, p.Bulk} {
+	for _, client := range append([]*transport.Client{p.Control, p.Reads, p.Bulk}, p.copyClients...) {
 		client.SetRoundTrip(roundTrip)
 	}
 }
@@ -88,7 +97,15 @@ func (p *Peer) SelectFetchClient(request protocol.FetchRequest) *transport.Clien
 	if request.Mode == protocol.FetchBlocks || request.Mode == protocol.FetchCopies {
 		return p.Reads
 	}
+	if request.Mode == protocol.FetchRaw && !request.IsUrgent {
+		return p.SelectCopyClient()
+	}
 	return p.Bulk
+}
+
+// SelectCopyClient returns the connection for the next request of background repair.
+func (p *Peer) SelectCopyClient() *transport.Client {
+	return p.copyClients[p.copyCount.Add(1)%uint64(len(p.copyClients))]
 }
 
 // Fetch returns log bytes, which the caller verifies and releases.
@@ -100,4 +117,7 @@ func (p *Peer) Fetch(request protocol.FetchRequest, timeout time.Duration) (*buf
 func (p *Peer) Disconnect() {
 	p.Reads.Disconnect()
 	p.Bulk.Disconnect()
+	for _, client := range p.copyClients {
+		client.Disconnect()
+	}
 }
