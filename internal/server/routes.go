@@ -275,8 +275,8 @@ func (s *Server) handleReplicate(_ *session, request *transport.Request) error {
 	case err != nil:
 	case stream.Kind == protocol.StreamDirect:
 		view.Replica.ServeDirect(request.Detach(), stream.ID)
-	case stream.Kind == protocol.StreamStripe:
-		view.Replica.ServeStripe(request.Detach(), stream.ID)
+	case stream.Kind == protocol.StreamLane:
+		view.Replica.ServeLane(request.Detach())
 	default:
 		view.Replica.ServeUpstream(request.Detach())
 	}

@@ -14,7 +14,7 @@ var _ = registerMutants([]mutant{
 	{"R1", "A repairing member sends the watermark past the tail", nameScript("TestR1RepairingMemberSendsNoWatermarkPastTheTail"), []edit{
 		{"server/replication/commit/commit.go", " && !p.HasRepairingMember", ""},
 	}},
-	{"R1", "A striped batch is not verified", nameScript("TestR1DamagedPieceIsRefusedAndTheStreamResumes"), []edit{
+	{"R1", "A batch from the lanes is not verified", nameScript("TestR1DamagedPieceIsRefusedAndTheStreamResumes"), []edit{
 		{"server/replication/link/receiver.go", "batch.Decode(", "batch.DecodeMetadata("},
 	}},
 	{"R12", "A member ignores the watermark in a batch", nameScript("TestR12MemberLearnsTheWatermarkFromABatch"), []edit{

@@ -36,7 +36,7 @@ func (s *script) startTwoSlowAppends(machines ...*machine) {
 
 func (s *script) limitLinksAtNextBatch(machines ...*machine) {
 	s.findHead().filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
-		if frameType == protocol.TypeBatch || frameType == protocol.TypeAnnouncePiece {
+		if frameType == protocol.TypeBatch || frameType == protocol.TypePiece {
 			limitLinks(machines...)
 		}
 		return true

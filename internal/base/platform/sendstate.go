@@ -31,6 +31,14 @@ func FindConnSocket(conn Conn) (socket Socket, isFound bool) {
 	return Socket{}, false
 }
 
+// MeasureMinRoundTrip returns the shortest round trip that the kernel has seen on conn, or zero if it does not tell.
+func MeasureMinRoundTrip(conn Conn) time.Duration {
+	if socket, isFound := FindConnSocket(conn); isFound {
+		return socket.MeasureSendState().MinRoundTrip
+	}
+	return 0
+}
+
 // NewSocket returns the socket of a TCP connection, with or without TLS.
 func NewSocket(conn net.Conn) Socket {
 	if secure, isTLS := conn.(*tls.Conn); isTLS {

@@ -180,6 +180,12 @@ func PeekLength(data []byte, log cluster.EpochID, offset uint64) (int, error) {
 	return header.length, err
 }
 
+// PeekOffset returns the log offset that the header at the start of data states, without any check.
+func PeekOffset(data []byte) uint64 {
+	const offsetStart = 32
+	return codec.NewDecoder(data[min(offsetStart, len(data)):]).ReadUint64()
+}
+
 // DecodeMetadata decodes the batch at the start of data, which must be the one at
 // offset of log. It does not verify the payloads.
 func DecodeMetadata(data []byte, log cluster.EpochID, offset uint64) (*Batch, error) {

@@ -62,9 +62,7 @@ func (r *Replica) streamDownstream(address string) error {
 	if err != nil {
 		return err
 	}
-	if stream.IsWorthStriping() {
-		r.Runtime.Go(func() { r.addStripes(stream, address) })
-	}
+	r.Runtime.Go(func() { r.addLanes(stream, address) })
 	err = r.receiveWatermarks(stream.Conn, commit.Chain)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -83,22 +81,22 @@ func (r *Replica) attachSuccessor(stream link.Stream) error {
 	r.successor.ReplaceStream(stream.Conn)
 	for _, pending := range r.window {
 		if pending.Offset >= stream.ReplyOffset {
-			r.successor.SendBytes(pending.storage, len(pending.Bytes))
+			r.successor.SendBatch(pending.Offset, pending.storage)
 		}
 	}
 	return nil
 }
 
-// addStripes leaves stream usable if it fails.
-func (r *Replica) addStripes(stream link.Stream, address string) {
-	stripes := r.dialer.OpenStripes(stream, address)
-	if stripes == nil {
+// addLanes leaves stream usable if it fails.
+func (r *Replica) addLanes(stream link.Stream, address string) {
+	lanes := r.dialer.OpenLanes(stream, address)
+	if lanes == nil {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.successor.AdoptStripes(r.Runtime, stripes) {
-		r.Logger.Debug("replication stream striped", "epoch", r.Projection.Epoch)
+	if r.successor.AdoptLanes(r.Runtime, lanes) {
+		r.Logger.Debug("replication stream has lanes", "epoch", r.Projection.Epoch)
 	}
 }
 

@@ -31,7 +31,7 @@ func (r *Replica) Progress() Progress {
 	return Progress{r.state.Durable(), r.state.Watermark(), r.timing}
 }
 
-// MeasureArrivedBytes returns about how much of the log has arrived, including a part of the next batch.
+// MeasureArrivedBytes returns about how much of the log has arrived, including parts of the next batches.
 // It decreases if the predecessor's stream ends within a batch.
 func (r *Replica) MeasureArrivedBytes() uint64 {
 	r.mutex.Lock()
@@ -39,7 +39,7 @@ func (r *Replica) MeasureArrivedBytes() uint64 {
 	if r.predecessor == nil {
 		return r.state.Received()
 	}
-	return r.state.Received() + r.predecessor.MeasurePartialBytes()
+	return r.predecessor.MeasureArrivedBytes()
 }
 
 // MeasureLoad describes the member's backlog, and on the head its queue.

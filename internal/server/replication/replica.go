@@ -26,15 +26,14 @@ import (
 
 const (
 	defaultFileBytes  = 1 << 30
-	defaultPieceBytes = 256 << 10
+	defaultPieceBytes = 512 << 10
 )
 
 // Sizes are the thresholds that tests lower. Zero selects the default.
 type Sizes struct {
 	// FileBytes is the size at which a prefix gets a new file.
 	FileBytes uint64
-	// PieceBytes is the unit in which a batch of more than two such pieces is
-	// forwarded while it arrives. See journal/large-batches.md.
+	// PieceBytes is the largest piece of a batch on a lane. A member forwards the pieces while they arrive.
 	PieceBytes int
 }
 
@@ -245,7 +244,7 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 		r.timing.PendingSince = now
 	}
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
-	r.successor.SendBytes(storage, len(accepted.Bytes))
+	r.successor.SendBatch(accepted.Offset, storage)
 	r.wakeWriter()
 }
 

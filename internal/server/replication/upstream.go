@@ -13,22 +13,19 @@ import (
 // ServeUpstream receives the predecessor's stream until it ends, and closes conn.
 func (r *Replica) ServeUpstream(conn *transport.Conn) {
 	defer conn.Close()
-	receiver := &link.Receiver{Conn: conn, Epoch: r.dialer.Epoch, Handler: upstreamHandler{r}}
-	if !r.position.IsLast() {
-		receiver.PieceBytes = r.PieceBytes
-	}
 	r.mutex.Lock()
 	if r.IsSealed() || r.IsHead() {
 		r.mutex.Unlock()
 		return
 	}
-	r.replacePredecessor(receiver)
 	offset := r.state.Received()
+	receiver := link.NewReceiver(conn, r.dialer.Epoch, offset, upstreamHandler{r})
+	r.replacePredecessor(receiver)
 	link.SendOffset(conn, protocol.TypeReply, offset)
 	link.SendOffset(conn, protocol.TypeWatermark, r.state.Watermark())
 	r.mutex.Unlock()
 
-	err := receiver.Run(offset)
+	err := receiver.Run()
 	r.Logger.Debug("replication stream ended", "epoch", r.Projection.Epoch, "error", err)
 	r.mutex.Lock()
 	if r.predecessor == receiver {
@@ -38,23 +35,24 @@ func (r *Replica) ServeUpstream(conn *transport.Conn) {
 	r.OnDisconnect()
 }
 
-// replacePredecessor also abandons a batch that was partly relayed, since the old stream will not complete it. The caller holds mutex.
+// replacePredecessor also abandons the batches that were partly relayed, since the old stream will not complete them. The caller holds mutex.
 func (r *Replica) replacePredecessor(receiver *link.Receiver) {
 	if r.predecessor != nil {
 		r.predecessor.Close()
 	}
 	r.predecessor = receiver
-	r.successor.AbandonBatch()
+	r.successor.AbandonRelayedPieces()
 }
 
 // upstreamHandler implements link.Handler. It takes no bytes from a stream that was replaced, as a seal does too.
 type upstreamHandler struct{ *Replica }
 
-func (h upstreamHandler) RelayBytes(source *link.Receiver, body *buffer.Buffer, end int) {
+func (h upstreamHandler) RelayPiece(source *link.Receiver, piece link.Piece) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.predecessor == source {
-		h.successor.SendBytes(body, end)
+	// Another lane may have completed the batch, whose acceptance has then sent this piece.
+	if h.predecessor == source && piece.BatchOffset >= h.state.Received() {
+		h.successor.RelayPiece(piece)
 	}
 }
 
@@ -64,7 +62,6 @@ func (h upstreamHandler) AcceptBatch(source *link.Receiver, verified *batch.Batc
 			err = errStreamReplaced
 			return
 		}
-		source.ResetPartialBytes()
 		h.acceptBatch(verified, body.Retain(), h.Runtime.Now())
 	})
 	return err
@@ -74,14 +71,14 @@ func (h upstreamHandler) AcceptDurable(offset uint64) {
 	h.updateState(func() { h.state.ReceiveDurable(offset) })
 }
 
-// ServeStripe offers conn to the reader of the predecessor's stream, and closes it when that stream ends.
-func (r *Replica) ServeStripe(conn *transport.Conn, id uint64) {
+// ServeLane receives a lane of the predecessor's stream until that stream ends, and closes conn.
+func (r *Replica) ServeLane(conn *transport.Conn) {
 	defer conn.Close()
 	r.mutex.Lock()
 	receiver := r.predecessor
 	r.mutex.Unlock()
 	if receiver != nil {
-		receiver.ServeStripe(r.Runtime, conn, id)
+		receiver.RunLane(conn)
 	}
 }
 

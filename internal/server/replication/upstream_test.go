@@ -3,14 +3,20 @@ package replication
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -28,28 +34,53 @@ func (c pipeConn) WriteBuffers(buffers [][]byte) error {
 	return err
 }
 
-// successorNetwork passes the far end of each stream along the chain to the test, and closes other streams.
+// successorNetwork plays the tail. It passes the far end of each stream along the chain to the test, and
+// the frames of all streams and lanes to frames.
 type successorNetwork struct {
 	platform.Network
-	accepted chan *transport.Conn
+	accepted     chan *transport.Conn
+	frames       chan receivedFrame
+	refusesLanes bool
+}
+
+type receivedFrame struct {
+	frameType protocol.Type
+	body      []byte
 }
 
 func (n successorNetwork) Dial(string, time.Duration) (platform.Conn, error) {
 	near, far := net.Pipe()
-	_ = far.SetDeadline(time.Now().Add(time.Minute))
 	go func() {
 		conn := transport.NewConn(platform.System{}, pipeConn{far})
 		if hello, _, err := conn.ReadFrame(); err == nil {
 			conn.Send(transport.Frame{Type: protocol.TypeReply, CallID: hello.CallID})
 		}
 		var request protocol.ReplicateRequest
-		if _, body, err := conn.ReadFrame(); err != nil || request.Decode(body.Bytes) != nil || request.Kind != protocol.StreamChain {
+		_, body, err := conn.ReadFrame()
+		switch {
+		case err != nil || request.Decode(body.Bytes) != nil:
 			conn.Close()
-			return
+		case request.Kind == protocol.StreamChain:
+			n.accepted <- conn
+		case request.Kind == protocol.StreamLane && !n.refusesLanes:
+			link.SendOffset(conn, protocol.TypeReply, 0)
+			n.forwardFrames(conn)
+		default:
+			conn.Close()
 		}
-		n.accepted <- conn
 	}()
 	return pipeConn{near}, nil
+}
+
+// forwardFrames returns when conn ends.
+func (n successorNetwork) forwardFrames(conn *transport.Conn) {
+	for {
+		header, body, err := conn.ReadFrame()
+		if err != nil {
+			return
+		}
+		n.frames <- receivedFrame{header.Type, body.Bytes}
+	}
 }
 
 // middleTest plays the head and the tail around a real middle member.
@@ -57,98 +88,209 @@ type middleTest struct {
 	*testing.T
 	replica *Replica
 	network successorNetwork
-	// body is the first batch of the log, with 10 pieces or more.
-	body *buffer.Buffer
+	// log has the first two batches, of batchBytes each.
+	log        []byte
+	batchBytes int
+	// tailLog has the bytes at tailRanges that the tail's current stream has received.
+	tailLog    []byte
+	tailRanges rangeset.Set
 }
 
-func startMiddleTest(t *testing.T) *middleTest {
-	projection := &cluster.Projection{}
-	projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail"}}
-	m := &middleTest{T: t, network: successorNetwork{accepted: make(chan *transport.Conn, 16)}}
-	m.replica = Start(Config{
-		Projection: projection, Index: 1, Runtime: platform.System{}, Network: m.network, Logger: slog.New(slog.DiscardHandler),
-		Sizes: Sizes{PieceBytes: testPieceBytes}, WriteBatches: func([]*batch.Batch) error { return nil }, OnDisconnect: func() {},
+// runMiddleTest runs test in a bubble, so that synctest.Wait returns once the member has handled all input.
+func runMiddleTest(t *testing.T, refusesLanes bool, test func(m *middleTest)) {
+	synctest.Test(t, func(t *testing.T) {
+		projection := &cluster.Projection{}
+		projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail"}}
+		network := successorNetwork{accepted: make(chan *transport.Conn, 16), frames: make(chan receivedFrame, 1024), refusesLanes: refusesLanes}
+		m := &middleTest{T: t, network: network}
+		m.replica = Start(Config{
+			Projection: projection, Index: 1, Runtime: platform.System{}, Network: m.network, Logger: slog.New(slog.DiscardHandler),
+			Sizes: Sizes{PieceBytes: testPieceBytes}, WriteBatches: func([]*batch.Batch) error { return nil }, OnDisconnect: func() {},
+		})
+		for range 2 {
+			item := batch.Item{Payload: make([]byte, 10*testPieceBytes)}
+			_, _ = rand.Read(item.Payload)
+			item.Record = record.Record{Kind: record.KindAppend, Name: "prefix/file", Length: uint64(len(item.Payload))}
+			item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
+			built, _ := batch.Build(batch.Header{Log: projection.ID(), Offset: uint64(len(m.log))}, []batch.Item{item})
+			m.log, m.batchBytes = append(m.log, built.Bytes...), len(built.Bytes)
+		}
+		defer time.Sleep(time.Minute) // The member's retries end.
+		defer m.replica.Seal()
+		test(m)
 	})
-	t.Cleanup(m.replica.Seal)
-	item := batch.Item{Payload: make([]byte, 10*testPieceBytes)}
-	_, _ = rand.Read(item.Payload)
-	item.Record = record.Record{Kind: record.KindAppend, Name: "prefix/file", Length: uint64(len(item.Payload))}
-	item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
-	_, m.body = batch.Build(batch.Header{Log: projection.ID()}, []batch.Item{item})
-	return m
 }
 
-// acceptTail answers the middle member's next stream, and waits until that is attached.
-func (m *middleTest) acceptTail() *transport.Conn {
-	tail := <-m.network.accepted
+// acceptTail answers the middle member's next stream. isClosed becomes true when that ends.
+func (m *middleTest) acceptTail() (tail *transport.Conn, isClosed *atomic.Bool) {
+	tail, isClosed = <-m.network.accepted, new(atomic.Bool)
+	m.collectFrames()
+	m.tailLog, m.tailRanges = make([]byte, len(m.log)), nil
 	link.SendOffset(tail, protocol.TypeReply, 0)
-	// A pipe's write returns once it was read, and watermarks are read only when attached.
-	isRead := make(chan struct{})
-	for range 2 {
-		tail.Send(transport.Frame{Type: protocol.TypeWatermark, Prefix: make([]byte, 8), Sent: func() { isRead <- struct{}{} }})
-		<-isRead
-	}
-	return tail
+	go func() {
+		m.network.forwardFrames(tail)
+		isClosed.Store(true)
+	}()
+	synctest.Wait()
+	return tail, isClosed
 }
 
-func (m *middleTest) connectHead() *transport.Conn {
+// connectHead returns the head's end of a stream that serve reads.
+func (m *middleTest) connectHead(serve func(*transport.Conn)) *transport.Conn {
 	near, far := net.Pipe()
-	go m.replica.ServeUpstream(transport.NewConn(platform.System{}, pipeConn{far}))
+	go serve(transport.NewConn(platform.System{}, pipeConn{far}))
 	go func() { _, _ = io.Copy(io.Discard, near) }()
+	synctest.Wait()
 	return transport.NewConn(platform.System{}, pipeConn{near})
 }
 
-// expectBatchStart reads the header of the batch's frame and its first sizeBytes.
-func (m *middleTest) expectBatchStart(tail *transport.Conn, sizeBytes int) {
+// newPiece returns a frame with the bytes [start, end) of log.
+func (m *middleTest) newPiece(log []byte, start, end int) transport.Frame {
+	position := protocol.PiecePosition{BatchOffset: uint64(start - start%m.batchBytes), BatchBytes: uint32(m.batchBytes), Start: uint32(start % m.batchBytes)}
+	return transport.Frame{Type: protocol.TypePiece, Prefix: position.Append(nil), Payload: buffer.Copy(log[start:end])}
+}
+
+// sendPiece returns once the member has handled the piece.
+func (m *middleTest) sendPiece(lane *transport.Conn, log []byte, start, end int) {
+	lane.Send(m.newPiece(log, start, end))
+	synctest.Wait()
+}
+
+// collectFrames adds the frames that have reached the tail to tailLog. No byte may arrive twice.
+func (m *middleTest) collectFrames() {
 	m.Helper()
-	header, err := tail.ReadHeader()
-	actual := make([]byte, sizeBytes)
-	if err == nil {
-		err = tail.ReadBody(actual)
+	for synctest.Wait(); len(m.network.frames) > 0; {
+		frame := <-m.network.frames
+		start, data := batch.PeekOffset(frame.body), frame.body
+		if frame.frameType == protocol.TypePiece {
+			position := protocol.DecodePiecePosition([protocol.PiecePositionBytes]byte(data))
+			start, data = position.BatchOffset+uint64(position.Start), data[protocol.PiecePositionBytes:]
+		} else if frame.frameType != protocol.TypeBatch {
+			continue
+		}
+		added := rangeset.Set{{Start: start, End: start + uint64(len(data))}}
+		if len(m.tailRanges.Intersect(added)) > 0 {
+			m.Fatalf("the tail received %v again", added)
+		}
+		m.tailRanges = m.tailRanges.Union(added)
+		copy(m.tailLog[start:], data)
 	}
-	if err != nil || header.Type != protocol.TypeBatch || header.BodyBytes != len(m.body.Bytes) || !bytes.Equal(actual, m.body.Bytes[:sizeBytes]) {
-		m.Fatalf("header = %+v, error = %v; expected the first %d bytes of the batch", header, err, sizeBytes)
+}
+
+// expectAtTail checks that the tail's stream has received exactly the bytes [start, end) of the log.
+func (m *middleTest) expectAtTail(start, end int) {
+	m.Helper()
+	m.collectFrames()
+	expected := rangeset.Set(nil).Add(rangeset.Range{Start: uint64(start), End: uint64(end)})
+	if !slices.Equal(m.tailRanges, expected) || !bytes.Equal(m.tailLog[start:end], m.log[start:end]) {
+		m.Fatalf("the tail has received %v, expected the log's bytes at %v", m.tailRanges, expected)
 	}
 }
 
 func TestUnfinishedBatchIsResentOnANewStream(t *testing.T) {
 	const sentBytes = 3 * testPieceBytes
-	for name, interrupt := range map[string]func(m *middleTest, head *transport.Conn){
-		"closed":   func(_ *middleTest, head *transport.Conn) { head.Close() },
-		"replaced": func(m *middleTest, _ *transport.Conn) { m.connectHead() },
-		"corrupt": func(m *middleTest, head *transport.Conn) {
-			corrupt := buffer.Copy(m.body.Bytes)
-			corrupt.Bytes[sentBytes] ^= 1
-			head.SendPiece(protocol.TypeBatch, corrupt, sentBytes, len(corrupt.Bytes))
+	for name, interrupt := range map[string]func(m *middleTest, head, lane *transport.Conn){
+		"closed":      func(_ *middleTest, head, _ *transport.Conn) { head.Close() },
+		"lane closed": func(_ *middleTest, _, lane *transport.Conn) { lane.Close() },
+		"replaced":    func(m *middleTest, _, _ *transport.Conn) { m.connectHead(m.replica.ServeUpstream) },
+		"corrupt": func(m *middleTest, _, lane *transport.Conn) {
+			corrupt := bytes.Clone(m.log)
+			corrupt[sentBytes] ^= 1
+			m.sendPiece(lane, corrupt, sentBytes, m.batchBytes)
 		},
+		"repeated": func(m *middleTest, _, lane *transport.Conn) { m.sendPiece(lane, m.log, 0, m.batchBytes) },
+		"outside":  func(m *middleTest, _, lane *transport.Conn) { m.sendPiece(lane, m.log, m.batchBytes-1, m.batchBytes+1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := startMiddleTest(t)
-			tail, head := m.acceptTail(), m.connectHead()
-			head.SendPiece(protocol.TypeBatch, m.body, 0, sentBytes)
-			m.expectBatchStart(tail, sentBytes)
-			interrupt(m, head)
-			if err := tail.ReadBody(make([]byte, len(m.body.Bytes)-sentBytes)); err == nil {
-				t.Fatal("the tail received a whole batch, expected the end of its stream")
-			}
-			tail = m.acceptTail()
-			m.connectHead().Send(transport.Frame{Type: protocol.TypeBatch, Payload: m.body.Retain()})
-			m.expectBatchStart(tail, len(m.body.Bytes))
+			runMiddleTest(t, false, func(m *middleTest) {
+				_, isClosed := m.acceptTail()
+				head, lane := m.connectHead(m.replica.ServeUpstream), m.connectHead(m.replica.ServeLane)
+				m.sendPiece(lane, m.log, 0, sentBytes)
+				m.expectAtTail(0, sentBytes)
+				interrupt(m, head, lane)
+				m.expectAtTail(0, sentBytes)
+				if !isClosed.Load() {
+					m.Fatal("the tail's stream is open, expected its end")
+				}
+				m.acceptTail()
+				m.connectHead(m.replica.ServeUpstream).Send(transport.Frame{Type: protocol.TypeBatch, Payload: buffer.Copy(m.log[:m.batchBytes])})
+				m.expectAtTail(0, m.batchBytes)
+			})
 		})
 	}
 }
 
 func TestSuccessorThatReconnectsInMidBatchGetsAllOfIt(t *testing.T) {
-	m := startMiddleTest(t)
-	tail, head := m.acceptTail(), m.connectHead()
-	head.SendPiece(protocol.TypeBatch, m.body, 0, 2*testPieceBytes)
-	link.SendOffset(head, protocol.TypeDurable, uint64(len(m.body.Bytes))) // It waits for the last piece.
-	m.expectBatchStart(tail, 2*testPieceBytes)
-	tail.Close()
-	tail = m.acceptTail()
-	head.SendPiece(protocol.TypeBatch, m.body, 2*testPieceBytes, len(m.body.Bytes))
-	m.expectBatchStart(tail, len(m.body.Bytes))
-	if actual, err := link.ReadOffset(tail, protocol.TypeDurable); err != nil || actual != uint64(len(m.body.Bytes)) {
-		t.Errorf("durable offset = %d, %v; expected %d", actual, err, len(m.body.Bytes))
+	runMiddleTest(t, false, func(m *middleTest) {
+		tail, _ := m.acceptTail()
+		m.connectHead(m.replica.ServeUpstream)
+		lane := m.connectHead(m.replica.ServeLane)
+		m.sendPiece(lane, m.log, 0, 2*testPieceBytes)
+		m.expectAtTail(0, 2*testPieceBytes)
+		tail.Close()
+		m.acceptTail()
+		m.sendPiece(lane, m.log, 2*testPieceBytes, m.batchBytes)
+		m.expectAtTail(0, m.batchBytes)
+	})
+}
+
+func TestBatchThatPassesAnEarlierOneWaitsForIt(t *testing.T) {
+	runMiddleTest(t, false, func(m *middleTest) {
+		m.acceptTail()
+		head, lane := m.connectHead(m.replica.ServeUpstream), m.connectHead(m.replica.ServeLane)
+		head.Send(transport.Frame{Type: protocol.TypeBatch, Payload: buffer.Copy(m.log[m.batchBytes:])})
+		m.sendPiece(lane, m.log, testPieceBytes, m.batchBytes)
+		m.expectAtTail(testPieceBytes, m.batchBytes)
+		if durable, arrived := m.replica.Progress().Durable, m.replica.MeasureArrivedBytes(); durable != 0 || arrived != uint64(len(m.log)-testPieceBytes) {
+			m.Errorf("durable=%d arrived=%d, expected 0 and %d", durable, arrived, len(m.log)-testPieceBytes)
+		}
+		m.sendPiece(lane, m.log, 0, testPieceBytes)
+		m.expectAtTail(0, len(m.log))
+	})
+}
+
+func TestUnusedLaneEndsNoStream(t *testing.T) {
+	runMiddleTest(t, false, func(m *middleTest) {
+		m.acceptTail()
+		head := m.connectHead(m.replica.ServeUpstream)
+		m.connectHead(m.replica.ServeLane).Close()
+		synctest.Wait()
+		head.Send(transport.Frame{Type: protocol.TypeBatch, Payload: buffer.Copy(m.log[:m.batchBytes])})
+		m.expectAtTail(0, m.batchBytes)
+	})
+}
+
+func TestSuccessorWithoutLanesGetsOnlyAcceptedBatches(t *testing.T) {
+	runMiddleTest(t, true, func(m *middleTest) {
+		m.acceptTail()
+		m.connectHead(m.replica.ServeUpstream)
+		lane := m.connectHead(m.replica.ServeLane)
+		m.sendPiece(lane, m.log, 0, testPieceBytes)
+		m.expectAtTail(0, 0)
+		m.sendPiece(lane, m.log, testPieceBytes, m.batchBytes)
+		m.expectAtTail(0, m.batchBytes)
+	})
+}
+
+// Pieces of random sizes arrive in random order on concurrent lanes.
+func TestRandomPiecesReachTheTailOnce(t *testing.T) {
+	for seed := range uint64(50) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runMiddleTest(t, false, func(m *middleTest) {
+				random := mathrand.New(mathrand.NewPCG(seed, 0))
+				m.acceptTail()
+				m.connectHead(m.replica.ServeUpstream)
+				lanes := []*transport.Conn{m.connectHead(m.replica.ServeLane), m.connectHead(m.replica.ServeLane), m.connectHead(m.replica.ServeLane)}
+				var frames []transport.Frame
+				for start, end := 0, 0; start < len(m.log); start = end {
+					end = start + min(1+random.IntN(2*testPieceBytes), m.batchBytes-start%m.batchBytes)
+					frames = append(frames, m.newPiece(m.log, start, end))
+				}
+				for _, index := range random.Perm(len(frames)) {
+					lanes[random.IntN(len(lanes))].Send(frames[index])
+				}
+				m.expectAtTail(0, len(m.log))
+			})
+		})
 	}
 }

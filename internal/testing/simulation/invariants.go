@@ -61,7 +61,7 @@ type dataRequest struct {
 }
 
 var frameEvents = map[protocol.Type]event{
-	protocol.TypeBatch: eventBatch, protocol.TypeAnnouncePiece: eventBatch, protocol.TypeDurable: eventDurable, protocol.TypeWatermark: eventWatermark,
+	protocol.TypeBatch: eventBatch, protocol.TypePiece: eventBatch, protocol.TypeDurable: eventDurable, protocol.TypeWatermark: eventWatermark,
 	protocol.TypeConfirm: eventConfirm, protocol.TypeSeal: eventSeal, protocol.TypeFill: eventFill, protocol.TypeFetch: eventFetch,
 }
 

@@ -20,7 +20,7 @@
 // carries only batches and durable offsets downstream, and watermarks upstream. Package
 // batch specifies a batch. A direct stream, from any member to the tail, carries no batches, and its
 // durable offsets are the sender's own. On other streams they cover its predecessors too. A batch
-// may instead arrive in pieces on stripe streams, each announced on the stream between the neighbors.
+// may instead arrive in pieces on lanes, in any order and after later batches. The end of a lane ends the stream.
 //
 // # Flow control
 //
@@ -62,7 +62,7 @@
 //	frozen reply   per query: FrozenOutcome (1), then for present a checksum (8) and the manifest
 //	               (string), for forwarded the chain (4), for failed the code and message (strings)
 //	replicate      epoch; unless the stream is between neighbors, StreamKind (1) and ID (varint)
-//	announce piece the batch's size and the stream's ID (varints)
+//	piece          the batch's log offset (8) and length (4), the piece's start in it (4), bytes
 //
 // A client should bind an unpredictable writer ID to each prefix, with record.BindWriter: listings
 // reveal it, and an acknowledged sequence in any record makes servers forget that writer's requests.

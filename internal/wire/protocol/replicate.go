@@ -14,16 +14,16 @@ const (
 	StreamChain StreamKind = 0
 	// StreamDirect carries one member's own durable offsets to the tail, and watermarks back.
 	StreamDirect StreamKind = 2
-	// StreamStripe carries pieces of the batches that the StreamChain beside it announces.
-	StreamStripe StreamKind = 3
+	// StreamLane carries pieces of batches beside a StreamChain. Release 2f5e6884 asks for kind 3 instead,
+	// and sends whole batches on the StreamChain when that is refused.
+	StreamLane StreamKind = 4
 )
 
 // ReplicateRequest opens a replication stream.
 type ReplicateRequest struct {
 	Epoch cluster.EpochID
 	Kind  StreamKind
-	// ID is the sender's index for StreamDirect. For StreamStripe it is a number that the
-	// sender has not used in the epoch.
+	// ID is the sender's index for StreamDirect, and the lane's for StreamLane.
 	ID uint64
 }
 
@@ -43,27 +43,29 @@ func (r *ReplicateRequest) Decode(body []byte) error {
 	if len(decoder.Remaining()) > 0 {
 		r.Kind = StreamKind(decoder.ReadUint8())
 		r.ID = decoder.ReadVarint()
-		if r.Kind != StreamDirect && r.Kind != StreamStripe {
-			return Errorf(InvalidArgument, "replication stream has kind %d, expected %d or %d", r.Kind, StreamDirect, StreamStripe)
+		if r.Kind != StreamDirect && r.Kind != StreamLane {
+			return Errorf(InvalidArgument, "replication stream has kind %d, expected %d or %d", r.Kind, StreamDirect, StreamLane)
 		}
 	}
 	return finishDecoding(decoder, "replicate request")
 }
 
-// PieceAnnouncement says that the next piece of a batch of BatchBytes is on the stripe stream StreamID.
-type PieceAnnouncement struct {
-	BatchBytes, StreamID uint64
+// PiecePositionBytes is the size of an encoded PiecePosition.
+const PiecePositionBytes = 16
+
+// PiecePosition says that a piece has the bytes from Start of the batch of BatchBytes at log offset BatchOffset.
+type PiecePosition struct {
+	BatchOffset       uint64
+	BatchBytes, Start uint32
 }
 
-// Append appends the encoded announcement to data.
-func (a *PieceAnnouncement) Append(data []byte) []byte {
-	return codec.AppendVarint(codec.AppendVarint(data, a.BatchBytes), a.StreamID)
+// Append appends the encoded position to data.
+func (p PiecePosition) Append(data []byte) []byte {
+	return codec.AppendUint32(codec.AppendUint32(codec.AppendUint64(data, p.BatchOffset), p.BatchBytes), p.Start)
 }
 
-// Decode sets a to the announcement in body.
-func (a *PieceAnnouncement) Decode(body []byte) error {
-	decoder := codec.NewDecoder(body)
-	a.BatchBytes = decoder.ReadVarint()
-	a.StreamID = decoder.ReadVarint()
-	return finishDecoding(decoder, "piece announcement")
+// DecodePiecePosition reverses PiecePosition.Append.
+func DecodePiecePosition(data [PiecePositionBytes]byte) PiecePosition {
+	decoder := codec.NewDecoder(data[:])
+	return PiecePosition{decoder.ReadUint64(), decoder.ReadUint32(), decoder.ReadUint32()}
 }

@@ -81,6 +81,7 @@ const (
 	TypeDurable   Type = 71 // log offset, downstream
 	TypeWatermark Type = 72 // log offset, upstream
 
-	TypeAnnouncePiece Type = 73 // PieceAnnouncement, downstream
-	TypePiece         Type = 74 // the next bytes of a batch, on a stripe stream
+	// Types 73 and 74 were those of the stripe streams of release 2f5e6884.
+
+	TypePiece Type = 75 // PiecePosition and bytes of that batch, on a lane
 )

@@ -15,7 +15,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -149,9 +148,6 @@ type Conn struct {
 	// negotiatedVersion is a protocol.Version, or zero until the hello is answered.
 	negotiatedVersion atomic.Int64
 
-	// BodyBytes counts what ReadBody has read, also during a call. The reading task may reset it.
-	BodyBytes atomic.Uint64
-
 	runtime platform.Runtime
 	stream  platform.Conn
 	reader  *bufio.Reader
@@ -166,9 +162,6 @@ type Conn struct {
 	queue      []queuedFrame
 	isFlushing bool
 	isClosed   bool
-	// While hasPartialFrame is true, whole frames wait in deferred.
-	hasPartialFrame bool
-	deferred        []queuedFrame
 	// lastPartialWrite is when the stream last accepted a part of a large frame.
 	lastPartialWrite time.Time
 
@@ -217,57 +210,39 @@ func (c *Conn) ReadFrame() (header Header, body *buffer.Buffer, err error) {
 	return header, body, nil
 }
 
-// ReadBody fills destination with the next bytes of the current frame's body.
-func (c *Conn) ReadBody(destination []byte) error {
-	if _, err := io.ReadFull((*bodyReader)(c), destination); err != nil {
-		return fmt.Errorf("read %d bytes of a frame body: %w", len(destination), err)
-	}
-	return nil
+// WaitForFrame returns once a byte of the next frame has arrived, and does not consume it.
+func (c *Conn) WaitForFrame() error {
+	_, err := c.reader.Peek(1)
+	return err
 }
 
-// bodyReader counts the bytes that it reads in Conn.BodyBytes.
-type bodyReader Conn
+// ReadBody fills destination with the next bytes of the current frame's body.
+func (c *Conn) ReadBody(destination []byte) error {
+	return c.ReadCountedBody(destination, new(atomic.Uint64))
+}
 
-func (r *bodyReader) Read(destination []byte) (int, error) {
-	count, err := r.reader.Read(destination)
-	r.BodyBytes.Add(uint64(count))
-	return count, err
+// ReadCountedBody is ReadBody that adds the bytes to counter while they arrive.
+func (c *Conn) ReadCountedBody(destination []byte, counter *atomic.Uint64) error {
+	for remaining := destination; len(remaining) > 0; {
+		count, err := c.reader.Read(remaining)
+		counter.Add(uint64(count))
+		remaining = remaining[count:]
+		if err != nil && len(remaining) > 0 {
+			return fmt.Errorf("read the last %d of %d body bytes: %w", len(remaining), len(destination), err)
+		}
+	}
+	return nil
 }
 
 // Send queues frame. A write failure closes the connection, which the reader observes.
 func (c *Conn) Send(frame Frame) {
 	queued := newQueuedFrame(frame)
 	c.mutex.Lock()
-	if c.hasPartialFrame && !c.isClosed {
-		c.deferred = append(c.deferred, queued)
-		c.mutex.Unlock()
-		return
-	}
 	isQueued := c.enqueue(queued, frame.IsImmediate)
 	c.mutex.Unlock()
 	if !isQueued {
 		queued.release()
 	}
-}
-
-// SendPiece sends the bytes [start, end) of the body of a frame, and retains body for
-// that. The pieces of a frame must be consecutive, and those of two frames must not
-// interleave. Whole frames wait until the last piece is sent.
-func (c *Conn) SendPiece(frameType protocol.Type, body *buffer.Buffer, start, end int) {
-	piece := newQueuedFrame(Frame{Type: frameType, Payload: body.Retain()})
-	piece.end = headerBytes + end
-	if start > 0 {
-		piece.start = headerBytes + start
-	}
-	frames := []queuedFrame{piece}
-	c.mutex.Lock()
-	if c.hasPartialFrame = end < len(body.Bytes); !c.hasPartialFrame {
-		frames = append(frames, c.deferred...)
-		c.deferred = nil
-	}
-	frames = slices.DeleteFunc(frames, func(frame queuedFrame) bool { return c.enqueue(frame, true) })
-	c.mutex.Unlock()
-	releaseFrames(frames)
 }
 
 // enqueue returns false if frame is already written or dropped. The caller holds mutex.
@@ -370,11 +345,8 @@ func (c *Conn) extendWriteDeadline() {
 func (c *Conn) Close() {
 	c.mutex.Lock()
 	wasClosed := c.isClosed
-	deferred := c.deferred
 	c.isClosed = true
-	c.deferred = nil
 	c.mutex.Unlock()
-	releaseFrames(deferred)
 	if !wasClosed {
 		_ = c.stream.Close() // A socket has nothing to report on close.
 	}

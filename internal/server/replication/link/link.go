@@ -1,12 +1,13 @@
 // Package link carries batches and offsets between the members of an epoch. It decides nothing about commits.
 //
-// A member opens a stream to its successor for batches and offsets, and may open one to the tail for offsets alone.
+// A member opens a stream to its successor for small batches and offsets, lanes beside it for the other batches,
+// and may open a stream to the tail for offsets alone.
 package link
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/codec"
@@ -23,8 +24,6 @@ type Dialer struct {
 	Runtime platform.Runtime
 	Network platform.Network
 	Epoch   cluster.EpochID
-
-	lastStripeID atomic.Uint64
 }
 
 // Stream is a stream whose request was answered.
@@ -57,7 +56,8 @@ func (d *Dialer) OpenStream(address string, kind protocol.StreamKind, id uint64)
 		return Stream{}, err
 	}
 	_ = socket.SetReadDeadline(time.Time{})
-	return Stream{conn, offset, socket, d.Runtime.Now().Sub(start)}, nil
+	// The request's own round trip includes the end of a TLS handshake, and any wait for a processor.
+	return Stream{conn, offset, socket, cmp.Or(platform.MeasureMinRoundTrip(socket), d.Runtime.Now().Sub(start))}, nil
 }
 
 // SendOffset does not block, and does nothing if conn is nil.

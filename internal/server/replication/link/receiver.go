@@ -1,8 +1,10 @@
 package link
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -11,115 +13,250 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// Handler takes what arrives on a Receiver, in order. It must retain a buffer that it keeps.
+var errReceiverClosed = errors.New("the stream from the predecessor has ended")
+
+// Piece is the bytes [Start, End) of the batch in Body, whose log offset is BatchOffset.
+type Piece struct {
+	BatchOffset uint64
+	Body        *buffer.Buffer
+	Start, End  int
+}
+
+// Handler takes what arrives on a Receiver, from several tasks. It must retain a buffer that it keeps.
 type Handler interface {
-	// RelayBytes offers the first end bytes of the arriving batch, which are not verified yet.
-	RelayBytes(source *Receiver, body *buffer.Buffer, end int)
-	// AcceptBatch takes the next batch of the log, which is verified. An error ends the stream.
+	// RelayPiece offers bytes that are not verified yet, and whose batch may have been accepted meanwhile.
+	// It never gets the piece that completes a batch, so a successor gets no batch that this member refuses.
+	RelayPiece(source *Receiver, piece Piece)
+	// AcceptBatch takes the next batch of the log, which is verified. Calls do not overlap. An error ends the stream.
 	AcceptBatch(source *Receiver, verified *batch.Batch, body *buffer.Buffer) error
 	// AcceptDurable takes the offset that is durable on every predecessor.
 	AcceptDurable(offset uint64)
 }
 
-// Receiver reads one stream from the predecessor, and its stripes. Its methods may be called while Run runs.
+// Receiver reads one stream from the predecessor, and its lanes. Each has its own task, which also verifies
+// the batches that it completes. An error on any of them ends all. It is safe for concurrent use.
 type Receiver struct {
-	Conn  *transport.Conn
-	Epoch cluster.EpochID
-	// PieceBytes is the unit in which a batch of more than two such pieces is relayed while it arrives. Zero disables that.
-	PieceBytes int
-	Handler    Handler
+	Conn    *transport.Conn
+	epoch   cluster.EpochID
+	handler Handler
+	// arrivedBytes is the stream's first offset, plus the bytes of batches that it has carried.
+	arrivedBytes atomic.Uint64
 
-	// mutex guards stripes and isClosed. Handler is called without it.
-	mutex    sync.Mutex
-	stripes  map[uint64]stripeStream
-	isClosed bool
+	// mutex guards the other fields. handler is called without it.
+	mutex sync.Mutex
+	lanes []*transport.Conn
+	// err has ended the stream, or is nil.
+	err error
+	// arrivals has the batches from nextOffset on of which any byte has arrived, by log offset.
+	arrivals   map[uint64]*arrival
+	nextOffset uint64
+	// isDelivering is true while a task passes batches to handler.
+	isDelivering bool
 }
 
-// Run returns the error that ended the stream, whose first batch is at offset.
-func (r *Receiver) Run(offset uint64) error {
-	var partial stripedBatch
-	defer func() { partial.body.Release() }()
+// arrival is a batch that is not accepted yet. It holds one reference to body.
+type arrival struct {
+	body          *buffer.Buffer
+	receivedBytes int
+	// verified is nil until the batch is complete and has passed its checks.
+	verified *batch.Batch
+}
+
+// NewReceiver returns the receiver of conn, whose first batch is at offset of the log of epoch.
+func NewReceiver(conn *transport.Conn, epoch cluster.EpochID, offset uint64, handler Handler) *Receiver {
+	r := &Receiver{Conn: conn, epoch: epoch, handler: handler, arrivals: map[uint64]*arrival{}, nextOffset: offset}
+	r.arrivedBytes.Store(offset)
+	return r
+}
+
+// Run reads Conn, and returns the error that ended the stream.
+func (r *Receiver) Run() error { return r.end(r.receiveFrames(r.Conn)) }
+
+// RunLane answers the request for a lane on conn, and reads that until the stream ends.
+func (r *Receiver) RunLane(conn *transport.Conn) {
+	r.mutex.Lock()
+	if r.err != nil {
+		r.mutex.Unlock()
+		return
+	}
+	r.lanes = append(r.lanes, conn)
+	r.mutex.Unlock()
+	SendOffset(conn, protocol.TypeReply, 0)
+	// A predecessor that could not open all its lanes closes the others unused.
+	if conn.WaitForFrame() == nil {
+		_ = r.end(r.receiveFrames(conn)) // Run returns the error.
+	}
+}
+
+// Close ends the stream and its lanes. It does not block.
+func (r *Receiver) Close() { _ = r.end(errReceiverClosed) }
+
+// end closes every connection, and returns the first cause that it was given.
+func (r *Receiver) end(cause error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err != nil {
+		return r.err
+	}
+	r.err = cause
+	r.Conn.Close()
+	for _, lane := range r.lanes {
+		lane.Close()
+	}
+	for _, pending := range r.arrivals {
+		pending.body.Release()
+	}
+	clear(r.arrivals)
+	return cause
+}
+
+// MeasureArrivedBytes returns how much of the log has arrived, including parts of batches.
+func (r *Receiver) MeasureArrivedBytes() uint64 { return r.arrivedBytes.Load() }
+
+func (r *Receiver) receiveFrames(conn *transport.Conn) error {
 	for {
-		header, err := r.Conn.ReadHeader()
-		if err != nil {
-			return err
-		}
-		body := buffer.GetContiguous(header.BodyBytes)
-		switch header.Type {
-		case protocol.TypeBatch:
-			err = r.receiveBatch(body, offset)
-			offset += uint64(header.BodyBytes)
-		case protocol.TypeAnnouncePiece:
-			err = r.receivePiece(body.Bytes, &partial, &offset)
-		case protocol.TypeDurable:
-			err = r.receiveDurable(body.Bytes)
+		header, err := conn.ReadHeader()
+		switch {
+		case err != nil:
+		case header.Type == protocol.TypeBatch:
+			err = r.receiveBatch(conn, header.BodyBytes)
+		case header.Type == protocol.TypePiece && header.BodyBytes > protocol.PiecePositionBytes:
+			err = r.receivePiece(conn, header.BodyBytes-protocol.PiecePositionBytes)
+		case header.Type == protocol.TypeDurable:
+			err = r.receiveDurable(conn, header.BodyBytes)
 		default:
-			err = fmt.Errorf("frame has unexpected type %d", header.Type)
+			err = fmt.Errorf("unexpected frame of type %d with %d bytes", header.Type, header.BodyBytes)
 		}
-		body.Release()
 		if err != nil {
 			return err
 		}
 	}
 }
 
-// MeasurePartialBytes returns about how much of the next batch has arrived.
-func (r *Receiver) MeasurePartialBytes() uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	sizeBytes := r.Conn.BodyBytes.Load()
-	for _, stream := range r.stripes {
-		sizeBytes += stream.conn.BodyBytes.Load()
-	}
-	return sizeBytes
-}
-
-// ResetPartialBytes must be called when a batch is accepted.
-func (r *Receiver) ResetPartialBytes() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.Conn.BodyBytes.Store(0)
-	for _, stream := range r.stripes {
-		stream.conn.BodyBytes.Store(0)
-	}
-}
-
-// receiveBatch reads a batch into body. It relays a large one in pieces while it
-// arrives, except the last, so the successor gets no batch that this member refuses.
-func (r *Receiver) receiveBatch(body *buffer.Buffer, offset uint64) error {
-	start := 0
-	isRelayed := r.PieceBytes > 0 && len(body.Bytes) > 2*r.PieceBytes
-	for ; isRelayed && start+r.PieceBytes < len(body.Bytes); start += r.PieceBytes {
-		if err := r.Conn.ReadBody(body.Bytes[start:][:r.PieceBytes]); err != nil {
-			return err
-		}
-		r.Handler.RelayBytes(r, body, start+r.PieceBytes)
-	}
-	if err := r.Conn.ReadBody(body.Bytes[start:]); err != nil {
+func (r *Receiver) receiveDurable(conn *transport.Conn, sizeBytes int) error {
+	body := buffer.Get(sizeBytes)
+	defer body.Release()
+	if err := conn.ReadBody(body.Bytes); err != nil {
 		return err
 	}
-	return r.finishBatch(body, offset)
+	durable, err := protocol.DecodeOffset(body.Bytes)
+	if err == nil {
+		r.handler.AcceptDurable(durable)
+	}
+	return err
 }
 
-// finishBatch verifies that body is the batch at offset, and passes it on.
-func (r *Receiver) finishBatch(body *buffer.Buffer, offset uint64) error {
-	decoded, err := batch.Decode(body.Bytes, r.Epoch, offset)
+// receiveBatch reads a whole batch, whose own header has its offset.
+func (r *Receiver) receiveBatch(conn *transport.Conn, sizeBytes int) error {
+	body := buffer.GetContiguous(sizeBytes)
+	defer body.Release()
+	if err := conn.ReadCountedBody(body.Bytes, &r.arrivedBytes); err != nil {
+		return err
+	}
+	return r.finishBatch(batch.PeekOffset(body.Bytes), body)
+}
+
+func (r *Receiver) receivePiece(conn *transport.Conn, sizeBytes int) error {
+	var prefix [protocol.PiecePositionBytes]byte
+	if err := conn.ReadBody(prefix[:]); err != nil {
+		return err
+	}
+	position := protocol.DecodePiecePosition(prefix)
+	pending, err := r.findArrival(position, sizeBytes)
+	if err != nil {
+		return err
+	}
+	defer pending.body.Release()
+	piece := Piece{position.BatchOffset, pending.body, int(position.Start), int(position.Start) + sizeBytes}
+	if err := conn.ReadCountedBody(piece.Body.Bytes[piece.Start:piece.End], &r.arrivedBytes); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	pending.receivedBytes += sizeBytes
+	isComplete := pending.receivedBytes >= len(piece.Body.Bytes)
+	r.mutex.Unlock()
+	if isComplete {
+		return r.finishBatch(piece.BatchOffset, piece.Body)
+	}
+	r.handler.RelayPiece(r, piece)
+	return nil
+}
+
+// findArrival returns the batch of a piece, which it adds for the first one. The caller releases one reference to its body.
+func (r *Receiver) findArrival(position protocol.PiecePosition, sizeBytes int) (*arrival, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	batchBytes := int(position.BatchBytes)
+	pending := r.arrivals[position.BatchOffset]
+	isInBatch := position.BatchBytes <= batch.MaxBytes && uint64(position.Start)+uint64(sizeBytes) <= uint64(position.BatchBytes)
+	switch {
+	case r.err != nil:
+		return nil, r.err
+	case !isInBatch || position.BatchOffset < r.nextOffset:
+		return nil, fmt.Errorf("piece of %d bytes at %+v is outside its batch, or below offset %d", sizeBytes, position, r.nextOffset)
+	case pending == nil:
+		pending = &arrival{body: buffer.GetContiguous(batchBytes)}
+		r.arrivals[position.BatchOffset] = pending
+	case len(pending.body.Bytes) != batchBytes || pending.receivedBytes+sizeBytes > batchBytes:
+		return nil, fmt.Errorf("piece of %d bytes at %+v does not fit a batch of %d bytes, of which %d have arrived",
+			sizeBytes, position, len(pending.body.Bytes), pending.receivedBytes)
+	}
+	pending.body.Retain()
+	return pending, nil
+}
+
+// finishBatch verifies that body is the batch at offset. It then delivers the batches that are next in the log,
+// unless another task does.
+func (r *Receiver) finishBatch(offset uint64, body *buffer.Buffer) error {
+	decoded, err := batch.Decode(body.Bytes, r.epoch, offset)
 	if err != nil {
 		return err
 	}
 	if len(decoded.Bytes) != len(body.Bytes) {
-		return fmt.Errorf("frame of %d bytes holds a batch of %d", len(body.Bytes), len(decoded.Bytes))
+		return fmt.Errorf("%d bytes at offset %d hold a batch of %d", len(body.Bytes), offset, len(decoded.Bytes))
 	}
-	return r.Handler.AcceptBatch(r, decoded, body)
-}
-
-func (r *Receiver) receiveDurable(body []byte) error {
-	if err := r.Conn.ReadBody(body); err != nil {
-		return err
-	}
-	durable, err := protocol.DecodeOffset(body)
-	if err == nil {
-		r.Handler.AcceptDurable(durable)
+	mustDeliver, err := r.addVerified(decoded, body)
+	for mustDeliver && err == nil {
+		next := r.takeNextVerified()
+		if next == nil {
+			break
+		}
+		err = r.handler.AcceptBatch(r, next.verified, next.body)
+		next.body.Release()
 	}
 	return err
+}
+
+// addVerified reports whether the caller has become the task that delivers.
+func (r *Receiver) addVerified(verified *batch.Batch, body *buffer.Buffer) (mustDeliver bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	pending := r.arrivals[verified.Offset]
+	switch {
+	case r.err != nil:
+		return false, r.err
+	case verified.Offset < r.nextOffset || pending != nil && pending.body != body:
+		return false, fmt.Errorf("the batch at offset %d has arrived twice", verified.Offset)
+	case pending == nil:
+		pending = &arrival{body: body.Retain(), receivedBytes: len(body.Bytes)}
+		r.arrivals[verified.Offset] = pending
+	}
+	pending.verified = verified
+	mustDeliver = !r.isDelivering
+	r.isDelivering = true
+	return mustDeliver, nil
+}
+
+// takeNextVerified removes the batch at nextOffset. If that is not verified yet, it ends the delivery and returns nil.
+func (r *Receiver) takeNextVerified() *arrival {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	next := r.arrivals[r.nextOffset]
+	if next == nil || next.verified == nil {
+		r.isDelivering = false
+		return nil
+	}
+	delete(r.arrivals, r.nextOffset)
+	r.nextOffset = next.verified.Range().End
+	return next
 }

@@ -2,53 +2,74 @@ package link
 
 import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // Sender holds the stream to the successor, if there is one. No method blocks. It is not safe for concurrent use.
 type Sender struct {
-	// PieceBytes is that of the Receiver.
+	// PieceBytes is the largest piece on a lane.
 	PieceBytes int
 
 	conn *transport.Conn
-	// stripes is nil, or belongs to conn.
-	stripes *Stripes
-	// sentBytes of the next batch were already sent on conn, or on stripes if isStriped.
-	sentBytes int
-	isStriped bool
+	// lanes is nil, or belongs to conn.
+	lanes *Lanes
+	// relayed has the log ranges that were sent on lanes, of batches for which SendBatch was not called yet.
+	relayed rangeset.Set
 }
 
-// ReplaceStream closes the current stream and its stripes. conn may be nil.
+// ReplaceStream closes the current stream and its lanes. conn may be nil.
 func (s *Sender) ReplaceStream(conn *transport.Conn) {
 	ReplaceConn(&s.conn, conn)
-	s.stripes.close()
-	s.stripes = nil
-	s.sentBytes = 0
+	s.lanes.close()
+	s.lanes = nil
+	s.relayed = nil
 }
 
-// AbandonBatch drops the stream if that is in the middle of a batch.
-func (s *Sender) AbandonBatch() {
-	if s.sentBytes > 0 {
+// AdoptLanes uses opened from now on. It closes them and returns false if their stream was replaced.
+func (s *Sender) AdoptLanes(runtime platform.Runtime, opened *Lanes) bool {
+	if s.conn != opened.chain {
+		opened.close()
+		return false
+	}
+	s.lanes = opened
+	opened.start(runtime)
+	return true
+}
+
+// AbandonRelayedPieces drops the stream if that has carried a piece of a batch that is not accepted.
+func (s *Sender) AbandonRelayedPieces() {
+	if len(s.relayed) > 0 {
 		s.ReplaceStream(nil)
 	}
 }
 
-// SendDurable sends a durable offset, which follows the batch that is being sent.
+// SendDurable sends a durable offset, which can pass the batches on the lanes.
 func (s *Sender) SendDurable(offset uint64) { SendOffset(s.conn, protocol.TypeDurable, offset) }
 
-// SendBytes sends the successor what it lacks of the first end bytes of body, the next batch of its stream.
-func (s *Sender) SendBytes(body *buffer.Buffer, end int) {
-	if s.conn == nil {
+// RelayPiece sends piece ahead of its batch, if there are lanes. It must precede SendBatch for that batch.
+func (s *Sender) RelayPiece(piece Piece) {
+	if s.lanes == nil {
 		return
 	}
-	if s.sentBytes == 0 {
-		s.isStriped = s.stripes != nil && len(body.Bytes) > s.PieceBytes/unstripedDivisor
+	s.relayed = s.relayed.Add(rangeset.Range{Start: piece.BatchOffset + uint64(piece.Start), End: piece.BatchOffset + uint64(piece.End)})
+	s.lanes.sendPieces(piece.BatchOffset, piece.Body, piece.Start, piece.End, s.PieceBytes)
+}
+
+// SendBatch sends the successor what it lacks of the batch in body, whose log offset is offset.
+func (s *Sender) SendBatch(offset uint64, body *buffer.Buffer) {
+	logRange := rangeset.Range{Start: offset, End: offset + uint64(len(body.Bytes))}
+	missing := s.relayed.Gaps(logRange)
+	s.relayed = s.relayed.Subtract(rangeset.Set{logRange})
+	switch {
+	case s.conn == nil:
+	case s.lanes == nil || len(body.Bytes) <= s.PieceBytes/noLaneDivisor && missing.Contains(logRange):
+		s.conn.Send(transport.Frame{Type: protocol.TypeBatch, Payload: body.Retain(), IsImmediate: true})
+	default:
+		for _, part := range missing {
+			s.lanes.sendPieces(offset, body, int(part.Start-offset), int(part.End-offset), s.PieceBytes)
+		}
 	}
-	if s.isStriped {
-		s.stripes.sendBytes(body, s.sentBytes, end, s.PieceBytes/stripeDivisor)
-	} else {
-		s.conn.SendPiece(protocol.TypeBatch, body, s.sentBytes, end)
-	}
-	s.sentBytes = end % len(body.Bytes)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// stripedPayload takes several pieces on each link.
-var stripedPayload = strings.Repeat("striped ", 30_000)
+// piecedPayload takes 4 pieces on a long link, and one on a short link.
+var piecedPayload = strings.Repeat("in lanes", 30_000)
 
 // startEpochWithLatency starts an epoch whose links all have at least that one-way latency, and at most ten times as much.
 func (s *script) startEpochWithLatency(latency time.Duration) {
@@ -29,24 +29,26 @@ func (s *script) expectStored(payload string) {
 	expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
 }
 
-func TestOnlyLargeBatchesOnLongLinksAreStriped(t *testing.T) {
+func TestPiecesDependOnTheBatchAndTheLink(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		latency  time.Duration
 		payload  string
-		expected bool
+		expected int
 	}{
-		"large on a long link":  {300 * time.Microsecond, stripedPayload, true},
-		"small on a long link":  {300 * time.Microsecond, "small", false},
-		"large on a short link": {20 * time.Microsecond, stripedPayload, false},
+		"small on a long link":   {300 * time.Microsecond, "small", 0},
+		"small on a short link":  {20 * time.Microsecond, "small", 0},
+		"medium on a long link":  {300 * time.Microsecond, piecedPayload, 4},
+		"medium on a short link": {20 * time.Microsecond, piecedPayload, 1},
+		"large on a short link":  {20 * time.Microsecond, strings.Repeat(piecedPayload, 5), 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
 				s.startEpochWithLatency(testCase.latency)
 				headPieces, middlePieces := s.a.countFrames(protocol.TypePiece), s.b.countFrames(protocol.TypePiece)
 				s.expectStored(testCase.payload)
-				expectEqual(s, "the head sent pieces", *headPieces > 1, testCase.expected)
-				expectEqual(s, "the middle sent pieces", *middlePieces > 1, testCase.expected)
+				expectEqual(s, "pieces from the head", *headPieces, testCase.expected)
+				expectEqual(s, "pieces from the middle", *middlePieces, testCase.expected)
 			})
 		})
 	}
@@ -66,16 +68,16 @@ func TestR1DamagedPieceIsRefusedAndTheStreamResumes(t *testing.T) {
 					}
 					return true
 				}
-				s.expectStored(stripedPayload)
+				s.expectStored(piecedPayload)
 				expectEqual(s, "a piece was damaged", sender.filterFrame == nil, true)
-				isLacking := func(m *machine) bool { return !m.holdsPayload(stripedPayload) }
+				isLacking := func(m *machine) bool { return !m.holdsPayload(piecedPayload) }
 				expectEqual(s, "a member lacks the blob", slices.ContainsFunc(s.machines, isLacking), false)
 			})
 		})
 	}
 }
 
-func TestP5SuccessorWithoutStripesGetsWholeBatches(t *testing.T) {
+func TestP5SuccessorWithoutLanesGetsWholeBatches(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.a.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
@@ -86,7 +88,7 @@ func TestP5SuccessorWithoutStripesGetsWholeBatches(t *testing.T) {
 		}
 		s.startEpochWithLatency(300 * time.Microsecond)
 		headPieces := s.a.countFrames(protocol.TypePiece)
-		s.expectStored(stripedPayload)
+		s.expectStored(piecedPayload)
 		expectEqual(s, "pieces from the head", *headPieces, 0)
 	})
 }

@@ -1,0 +1,122 @@
+package link
+
+// One connection is encrypted by one task and decrypted by one, and it has one congestion window and one path.
+// So a member sends all but its smallest batches over several lanes. See journal/lanes.md and journal/striped-links.md.
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const (
+	// A link with a round trip of minLongRoundTrip needs more lanes, and smaller pieces to keep them all busy.
+	// On a shorter one, that would only wake the receiver more often.
+	minLongRoundTrip                      = 500 * time.Microsecond
+	shortLinkLaneCount, longLinkLaneCount = 4, 8
+	// A lane of a long link has in flight at most minLaneWindowBytes, or what laneBytesPerSecond needs. Without
+	// a limit the lanes overflowed the link's queue, and retransmissions tripled the p99.
+	minLaneWindowBytes = 192 << 10
+	laneBytesPerSecond = 50e6
+	// These divide Sender.PieceBytes into the largest piece on a long link, and the largest batch that takes no lane.
+	longLinkDivisor = 8
+	noLaneDivisor   = 32
+)
+
+// Lanes are the lane streams that belong to one stream to the successor.
+type Lanes struct {
+	chain *transport.Conn
+	lanes []*lane
+	// roundTrip is the shortest of the lanes.
+	roundTrip time.Duration
+	// nextIndex is the lane after the one that was selected last.
+	nextIndex int
+}
+
+// lane is the sending end of a lane stream.
+type lane struct {
+	Stream
+	// queuedBytes are not written to the socket yet.
+	queuedBytes atomic.Int64
+}
+
+// OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
+// A successor of release 2f5e6884 refuses them.
+func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
+	opened := &Lanes{chain: chain.Conn, roundTrip: chain.roundTrip}
+	for index := 0; index < shortLinkLaneCount || opened.isLong() && index < longLinkLaneCount; index++ {
+		stream, err := d.OpenStream(address, protocol.StreamLane, uint64(index))
+		if err != nil {
+			opened.close()
+			return nil
+		}
+		opened.lanes = append(opened.lanes, &lane{Stream: stream})
+		opened.roundTrip = min(opened.roundTrip, stream.roundTrip)
+	}
+	return opened
+}
+
+func (l *Lanes) isLong() bool { return l.roundTrip >= minLongRoundTrip }
+
+// start makes the end of any lane end the stream along the chain, since the successor may then lack a piece.
+func (l *Lanes) start(runtime platform.Runtime) {
+	for _, lane := range l.lanes {
+		if l.isLong() {
+			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
+		}
+		runtime.Go(func() {
+			_, _ = lane.ReadHeader() // The successor sends nothing, so this is the end of the stream.
+			l.chain.Close()
+		})
+	}
+}
+
+// close does nothing if l is nil.
+func (l *Lanes) close() {
+	if l == nil {
+		return
+	}
+	for _, lane := range l.lanes {
+		lane.Close()
+	}
+}
+
+// sendPieces sends the bytes [start, end) of the batch in body, whose log offset is offset, in pieces of equal size.
+func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPieceBytes int) {
+	if l.isLong() {
+		maxPieceBytes /= longLinkDivisor
+	}
+	for pieceCount := (end - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
+		pieceBytes := (end - start) / pieceCount
+		position := protocol.PiecePosition{BatchOffset: offset, BatchBytes: uint32(len(body.Bytes)), Start: uint32(start)}
+		var prefix [protocol.PiecePositionBytes]byte
+		lane := l.selectLane()
+		lane.queuedBytes.Add(int64(pieceBytes))
+		lane.Send(transport.Frame{
+			Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
+			Sent: func() { lane.queuedBytes.Add(-int64(pieceBytes)) },
+		})
+		start += pieceBytes
+	}
+}
+
+// selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
+// Idle lanes take turns, because the successor may still be reading the last piece.
+func (l *Lanes) selectLane() (selected *lane) {
+	firstIndex := l.nextIndex
+	leastBytes := math.MaxInt
+	for distance := 0; distance < len(l.lanes) && leastBytes > 0; distance++ {
+		index := (firstIndex + distance) % len(l.lanes)
+		lane := l.lanes[index]
+		if sizeBytes := int(lane.queuedBytes.Load()) + platform.MeasureBacklog(lane.socket); sizeBytes < leastBytes {
+			selected, leastBytes = lane, sizeBytes
+			l.nextIndex = index + 1
+		}
+	}
+	return selected
+}
