@@ -194,11 +194,18 @@ func (c *Client) Direct(address string, epoch uint64) *Client {
 type sequencer struct {
 	// writer is never sent. See deriveWriter.
 	writer record.Digest
+	// lastDerived saves the hashes for a client that keeps to one prefix.
+	lastDerived atomic.Pointer[derivedWriter]
 
 	mutex        sync.Mutex
 	last         uint64
 	acknowledged uint64
 	returned     map[uint64]bool
+}
+
+type derivedWriter struct {
+	prefix string
+	writer record.Digest
 }
 
 // assign gives write the next request ID. The caller must end with finish.
@@ -215,11 +222,16 @@ func (s *sequencer) assign(write *record.Record) {
 // reveal the ID of another prefix.
 func (s *sequencer) deriveWriter(write *record.Record) record.Digest {
 	prefix := write.WriterPrefix()
+	if last := s.lastDerived.Load(); last != nil && last.prefix == prefix {
+		return last.writer
+	}
 	var storage [128]byte
 	digest := sha256.Sum256(append(append(storage[:0], s.writer[:]...), prefix...))
 	// A head estimates its number of clients from the first two bytes, to size its batches.
 	copy(digest[:2], s.writer[:])
-	return record.BindWriter(record.Digest(digest[:len(s.writer)]), prefix)
+	writer := record.BindWriter(record.Digest(digest[:len(s.writer)]), prefix)
+	s.lastDerived.Store(&derivedWriter{prefix, writer})
+	return writer
 }
 
 // finish records that the write with sequence will not be retried.

@@ -131,7 +131,7 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 		return err
 	}
 	// The index would otherwise forget the requests of a prefix that the caller may not write.
-	if write.Acknowledged > 0 && write.HasForeignWriter() {
+	if write.Acknowledged > 0 && session.hasForeignWriter(&write.Record) {
 		write.Acknowledged = 0
 	}
 	s.head.Handle(write)

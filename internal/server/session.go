@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -36,6 +37,9 @@ type session struct {
 	// isRevoked is what checkedMap says of the token, so that a request costs no search.
 	checkedMap *cluster.Map
 	isRevoked  bool
+	// ownWriter is the last writer ID that was found not to be foreign to ownWriterPrefix, so that a write costs no SHA-256.
+	ownWriter       record.Digest
+	ownWriterPrefix string
 	// target is set only during Handle.
 	target auditTarget
 }
@@ -125,6 +129,19 @@ func (s *session) checkCredential(permission access.Permission) error {
 		}
 	}
 	return s.principal.Authorize(permission, func(string) bool { return s.isRevoked })
+}
+
+// hasForeignWriter is record.Record.HasForeignWriter.
+func (s *session) hasForeignWriter(write *record.Record) bool {
+	writer, prefix := write.Request.Writer, write.WriterPrefix()
+	if writer == s.ownWriter && prefix == s.ownWriterPrefix {
+		return false
+	}
+	if write.HasForeignWriter() {
+		return true
+	}
+	s.ownWriter, s.ownWriterPrefix = writer, prefix
+	return false
 }
 
 // Handle dispatches a request that Screen accepted.

@@ -22,16 +22,26 @@ func Compute(data []byte) Sum { return Sum(crc64nvme.Checksum(data)) }
 func (s Sum) Extend(data []byte) Sum { return Sum(crc64nvme.Update(uint64(s), data)) }
 
 // Combine returns the checksum of the bytes that s covers followed by the nextBytes bytes that next covers.
-func (s Sum) Combine(next Sum, nextBytes uint64) Sum {
-	// Each appended byte multiplies s by x^8. The initial value and the final XOR cancel out.
+func (s Sum) Combine(next Sum, nextBytes uint64) Sum { return NewShift(nextBytes).Combine(s, next) }
+
+// Shift is Sum.Combine for one value of nextBytes, which it then needs no time for.
+type Shift struct{ factor Sum }
+
+// NewShift returns the Shift for nextBytes.
+func NewShift(nextBytes uint64) Shift {
+	// Each appended byte multiplies a checksum by x^8. The initial value and the final XOR cancel out.
+	factor := polynomialOne
 	for power := polynomialOne >> 8; nextBytes > 0; nextBytes >>= 1 {
 		if nextBytes&1 != 0 {
-			s = multiplyPolynomials(s, power)
+			factor = multiplyPolynomials(factor, power)
 		}
 		power = multiplyPolynomials(power, power)
 	}
-	return s ^ next
+	return Shift{factor}
 }
+
+// Combine returns the checksum of the bytes that first covers followed by those that next covers.
+func (s Shift) Combine(first, next Sum) Sum { return multiplyPolynomials(s.factor, first) ^ next }
 
 // polynomialOne is x^0 in the reflected bit order of the CRC.
 const polynomialOne Sum = 1 << 63

@@ -139,6 +139,8 @@ func CountBlocks(payloadBytes uint64) uint64 {
 	return (payloadBytes + BlockBytes - 1) / BlockBytes
 }
 
+var blockShift = checksum.NewShift(BlockBytes)
+
 // ComputeChecksums returns the checksum of payload and its block checksums.
 func ComputeChecksums(payload []byte) (whole checksum.Sum, blocks []checksum.Sum) {
 	blocks = make([]checksum.Sum, CountBlocks(uint64(len(payload))))
@@ -147,8 +149,12 @@ func ComputeChecksums(payload []byte) (whole checksum.Sum, blocks []checksum.Sum
 	}
 	for index := range blocks {
 		block := payload[index*BlockBytes : min((index+1)*BlockBytes, len(payload))]
-		whole = whole.Extend(block)
 		blocks[index] = checksum.Compute(block)
+		if len(block) == BlockBytes {
+			whole = blockShift.Combine(whole, blocks[index])
+		} else {
+			whole = whole.Extend(block)
+		}
 	}
 	return whole, blocks
 }

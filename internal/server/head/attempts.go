@@ -67,7 +67,9 @@ func (h *attemptHistory) isFenced(w *Write) bool {
 	return isFenced
 }
 
-func (h *attemptHistory) isRetried(w *Write) bool { return h.retried.Contains(h.identifyRequest(w)) }
+func (h *attemptHistory) isRetried(w *Write) bool {
+	return h.retried.Len() > 0 && h.retried.Contains(h.identifyRequest(w))
+}
 
 func (h *attemptHistory) recordAcknowledgment(w *Write) {
 	writer := h.identifyWriter(w)

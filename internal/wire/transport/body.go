@@ -38,16 +38,16 @@ func (c *serverConn) receiveBody(request *Request, isUrgent bool) (receivedBytes
 		return 0, err
 	}
 	request.Body = buffer.Copy(data)
-	return c.reader.Discard(len(data))
+	return len(data), c.reader.discard(len(data))
 }
 
 // peekBody waits until a body that fits in the read buffer is there, and does not consume it.
 func (c *serverConn) peekBody(sizeBytes int) ([]byte, error) {
-	if c.reader.Buffered() < sizeBytes {
+	if c.reader.countBuffered() < sizeBytes {
 		c.setStallTimeout()
 		defer c.setReadTimeout(platform.NoTimeout)
 	}
-	data, err := c.reader.Peek(sizeBytes)
+	data, err := c.reader.peek(sizeBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read a body of %d bytes: %w", sizeBytes, err)
 	}
@@ -55,15 +55,15 @@ func (c *serverConn) peekBody(sizeBytes int) ([]byte, error) {
 }
 
 func (c *serverConn) discardBody(remainingBytes int) error {
-	if c.reader.Buffered() < remainingBytes {
+	if c.reader.countBuffered() < remainingBytes {
 		defer c.setReadTimeout(platform.NoTimeout)
 	}
 	for remainingBytes > 0 {
 		stepBytes := min(remainingBytes, discardStepBytes)
-		if c.reader.Buffered() < stepBytes {
+		if c.reader.countBuffered() < stepBytes {
 			c.setStallTimeout()
 		}
-		if _, err := c.reader.Discard(stepBytes); err != nil {
+		if err := c.reader.discard(stepBytes); err != nil {
 			return fmt.Errorf("discard the last %d bytes of a body: %w", remainingBytes, err)
 		}
 		remainingBytes -= stepBytes

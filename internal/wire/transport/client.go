@@ -131,10 +131,11 @@ type Call struct {
 	done        platform.Signal
 	requestType protocol.Type
 
-	// Client.mutex guards these fields.
-	isDone, isCanceled bool
-	body               *buffer.Buffer
-	err                error
+	// Client.mutex guards these fields. Once isDone is true, body and err may be read without it.
+	isDone     atomic.Bool
+	isCanceled bool
+	body       *buffer.Buffer
+	err        error
 }
 
 // NewClient returns a client for address that presents token, unless it is empty.
@@ -222,7 +223,7 @@ func (call *Call) Cancel() {
 	s := call.session
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if call.isDone || call.isCanceled {
+	if call.IsDone() || call.isCanceled {
 		return
 	}
 	call.isCanceled = true
@@ -262,23 +263,22 @@ func (s *session) isNeeded() bool {
 func (call *Call) IsConnecting() bool {
 	call.client.mutex.Lock()
 	defer call.client.mutex.Unlock()
-	return call.session.conn == nil && !call.isDone
+	return call.session.conn == nil && !call.IsDone()
 }
 
 // IsDone reports whether the call has a result.
-func (call *Call) IsDone() bool {
-	call.client.mutex.Lock()
-	defer call.client.mutex.Unlock()
-	return call.isDone
-}
+func (call *Call) IsDone() bool { return call.isDone.Load() }
 
 // Finish returns the response body, which the caller releases, or abandons a
 // call that has no result and returns ErrTimeout. A refusal by the server is a
 // *protocol.Error; any other error is a transport failure. Call it once.
 func (call *Call) Finish() (*buffer.Buffer, error) {
+	if call.IsDone() {
+		return call.body, call.err
+	}
 	call.client.mutex.Lock()
 	defer call.client.mutex.Unlock()
-	if !call.isDone {
+	if !call.IsDone() {
 		delete(call.session.calls, call.id)
 		return nil, fmt.Errorf("server %s: %w", call.client.address, ErrTimeout)
 	}
@@ -413,21 +413,32 @@ func (c *Client) runSession(ctx context.Context, s *session) error {
 			}
 			continue
 		}
-		c.mutex.Lock()
-		s.lastResponse = c.runtime.Now()
-		if header.CallID == 0 {
-			s.recordProgress(s.lastResponse)
-			s.nextNotice = s.lastResponse.Add(decodeNoticeInterval(body.Bytes))
-		} else {
-			s.finishTransfer()
+		// Waking a task can take a system call, for which the senders need not wait.
+		if call := c.recordResponse(s, header, body, err); call != nil {
+			call.done.Notify()
 		}
-		if call := s.calls[header.CallID]; call != nil {
-			call.complete(body, err)
-		} else {
-			body.Release()
-		}
-		c.mutex.Unlock()
 	}
+}
+
+// recordResponse takes over body, and returns the call that it has ended, if any.
+func (c *Client) recordResponse(s *session, header Header, body *buffer.Buffer, err error) *Call {
+	now := c.runtime.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.lastResponse = now
+	if header.CallID == 0 {
+		s.recordProgress(now)
+		s.nextNotice = now.Add(decodeNoticeInterval(body.Bytes))
+	} else {
+		s.finishTransfer()
+	}
+	call := s.calls[header.CallID]
+	if call == nil {
+		body.Release()
+		return nil
+	}
+	call.setResult(body, err)
+	return call
 }
 
 // readResponse is Conn.ReadFrame that records the progress of a large body.
@@ -487,11 +498,15 @@ func DecodeResponse(header Header, body *buffer.Buffer) error {
 }
 
 func (call *Call) complete(body *buffer.Buffer, err error) {
+	call.setResult(body, err)
+	call.done.Notify()
+}
+
+func (call *Call) setResult(body *buffer.Buffer, err error) {
 	delete(call.session.calls, call.id)
-	call.isDone = true
 	call.body = body
 	call.err = err
-	call.done.Notify()
+	call.isDone.Store(true)
 }
 
 func (c *Client) endSession(s *session, cause error) {

@@ -12,7 +12,6 @@
 package transport
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -33,8 +32,6 @@ const (
 
 	headerBytes     = 16
 	magicAndVersion = "CS\x01"
-	// readBufferBytes lets one read system call return a whole 4 KiB append.
-	readBufferBytes = 4864
 	// immediateBytes bounds the frames that Send writes itself.
 	immediateBytes = 128 << 10
 	// writeTimeout closes a connection whose peer does not accept one write of at most Conn.maxWriteBytes.
@@ -82,7 +79,7 @@ type Frame struct {
 	IsImmediate bool
 	// Sent may be nil. It is called once the frame is written or dropped.
 	Sent func()
-	// request is set in a response.
+	// request is set in a response, and is finished when Sent would be called.
 	request *Request
 }
 
@@ -134,6 +131,9 @@ func (f queuedFrame) release() {
 	if f.sent != nil {
 		f.sent()
 	}
+	if f.request != nil {
+		f.request.finish()
+	}
 }
 
 func releaseFrames(frames []queuedFrame) {
@@ -150,7 +150,7 @@ type Conn struct {
 
 	runtime platform.Runtime
 	stream  platform.Conn
-	reader  *bufio.Reader
+	reader  streamReader
 	// nonblocking is stream, or nil if it has no such method.
 	nonblocking platform.NonblockingWriter
 	// flush writes queue until it is empty, and then clears isFlushing.
@@ -174,7 +174,7 @@ type Conn struct {
 // NewConn returns a Conn that owns stream.
 func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	nonblocking, _ := stream.(platform.NonblockingWriter)
-	c := &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking, writeTimeout: writeTimeout, maxWriteBytes: defaultWriteBytes}
+	c := &Conn{runtime: runtime, stream: stream, reader: newStreamReader(stream), nonblocking: nonblocking, writeTimeout: writeTimeout, maxWriteBytes: defaultWriteBytes}
 	c.flush = c.flushFrames
 	return c
 }
@@ -188,12 +188,12 @@ func NewBulkConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 
 // ReadHeader reads the next frame's header. The caller must consume its body next.
 func (c *Conn) ReadHeader() (Header, error) {
-	data, err := c.reader.Peek(headerBytes)
+	data, err := c.reader.peek(headerBytes)
 	if err != nil {
 		return Header{}, err
 	}
 	header, err := decodeHeader(data)
-	_, _ = c.reader.Discard(headerBytes) // Cannot fail after Peek.
+	_ = c.reader.discard(headerBytes) // Cannot fail after peek.
 	return header, err
 }
 
@@ -212,7 +212,7 @@ func (c *Conn) ReadFrame() (header Header, body *buffer.Buffer, err error) {
 
 // WaitForFrame returns once a byte of the next frame has arrived, and does not consume it.
 func (c *Conn) WaitForFrame() error {
-	_, err := c.reader.Peek(1)
+	_, err := c.reader.peek(1)
 	return err
 }
 
@@ -250,7 +250,7 @@ func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
 	writtenBytes := 0
 	needsFlush := false
 	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= immediateBytes {
-		c.extendWriteDeadline()
+		c.clearWriteDeadline()
 		c.flushBuffers = frame.appendUnwritten(c.flushBuffers[:0])
 		writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)
 		clear(c.flushBuffers)
@@ -337,6 +337,14 @@ func (c *Conn) getLastPartialWrite() time.Time {
 func (c *Conn) extendWriteDeadline() {
 	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < c.writeTimeout-time.Second {
 		c.writeDeadline = now.Add(c.writeTimeout + platform.EstimateLinkDelay(c.stream))
+		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
+	}
+}
+
+// clearWriteDeadline precedes a write that does not block, which an expired deadline would fail.
+func (c *Conn) clearWriteDeadline() {
+	if !c.writeDeadline.IsZero() {
+		c.writeDeadline = time.Time{}
 		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
 	}
 }

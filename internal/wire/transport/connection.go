@@ -39,7 +39,7 @@ type serverConn struct {
 	// announcedInterval is the one in the body of the last notice, or zero.
 	announcedInterval time.Duration
 	observeWait       admission.WaitObserver
-	// isDetached ends the reader, because another task may still be reading the closed connection.
+	// isDetached ends the reader, whose buffer may still hold frames of the closed connection.
 	isDetached  bool
 	socketClass socketClass
 }
@@ -47,6 +47,7 @@ type serverConn struct {
 func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
 	c := &serverConn{Conn: NewConn(s.runtime, stream), server: s, session: session, acceptTime: s.runtime.Now()}
 	c.outstanding = outstandingRequests{runtime: s.runtime, windowBytes: initialWindowBytes}
+	c.reader.burstBuffers = s.burstBuffers
 	c.writer.serverConn = c
 	c.flush = c.writer.flushResponses
 	c.writeTimeout = responseWriteTimeout
@@ -66,7 +67,7 @@ func (h Header) isFromPeer() bool { return h.Type >= protocol.TypeHeartbeat }
 func (c *serverConn) peekHeader(timeout time.Duration) (Header, error) {
 	c.setReadTimeout(timeout)
 	defer c.setReadTimeout(platform.NoTimeout)
-	data, err := c.reader.Peek(headerBytes)
+	data, err := c.reader.peek(headerBytes)
 	if err != nil {
 		return Header{}, err
 	}
@@ -99,6 +100,7 @@ func (c *serverConn) serveRequests(isReserved bool) {
 		err = c.serveRequest()
 		c.updateDeadline()
 	}
+	c.reader.returnBurstBuffer()
 	c.cancellation.Cancel()
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
 		c.Send(Frame{Type: protocol.TypeError, Prefix: EncodeJSON(refusal), Sent: c.Close})

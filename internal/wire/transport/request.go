@@ -140,7 +140,7 @@ func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payloa
 		r.ExpectResponse(sizeBytes)
 	}
 	r.responseMemory.ShrinkTo(sizeBytes)
-	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.finish, request: r})
+	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, request: r})
 }
 
 // Detach hands the connection to the caller instead of replying. The caller must

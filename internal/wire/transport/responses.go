@@ -72,10 +72,10 @@ func (w *responseWriter) writeStep() error {
 			return err
 		}
 	}
-	w.extendWriteDeadline()
 	defer func() { clear(w.flushBuffers) }()
 	count, needsFlush, copyBytes := 0, false, responseStepBytes
 	if w.nonblocking != nil {
+		w.clearWriteDeadline()
 		count, needsFlush = w.nonblocking.TryWrite(w.gatherBuffers(responseStepBytes))
 		copyBytes = blockingStepBytes
 	}
@@ -124,6 +124,7 @@ func (w *responseWriter) advanceFrames(writtenBytes int) {
 // writeBlocking writes data on another task, and meanwhile evicts the responses if the client is slow.
 func (w *responseWriter) writeBlocking(data []byte) error {
 	clear(w.flushBuffers)
+	w.extendWriteDeadline()
 	var writeErr error
 	done := w.runtime.NewSignal()
 	w.runtime.Go(func() {

@@ -58,6 +58,7 @@ type Server struct {
 	connectionCount        atomic.Int64
 	refusedConnectionCount atomic.Uint64
 	notices                noticePacer
+	burstBuffers           *semaphore.Weighted
 	congestionStart        sync.Once
 	// closed ends the task that congestionStart has started.
 	closed platform.Signal
@@ -75,7 +76,7 @@ type Server struct {
 func NewServer(runtime platform.Runtime, logger *slog.Logger) *Server {
 	return &Server{
 		Admission: admission.NewController(runtime, 1), runtime: runtime, logger: logger, conns: map[*serverConn]struct{}{}, lastAcceptTime: runtime.Now(),
-		Congestion: newCongestionController(), closed: runtime.NewSignal(),
+		Congestion: newCongestionController(), closed: runtime.NewSignal(), burstBuffers: semaphore.NewWeighted(maxBurstBufferCount),
 	}
 }
 

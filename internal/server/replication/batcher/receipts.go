@@ -23,7 +23,10 @@ func (r Receipts) Send(runtime platform.Runtime) {
 			if len(pending.writes) <= inlineReceiptCount {
 				completeGroup()
 			} else {
-				runtime.Go(completeGroup)
+				runtime.Go(func() {
+					platform.GrowStack()
+					completeGroup()
+				})
 			}
 		}
 	}
