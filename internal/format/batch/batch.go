@@ -64,6 +64,8 @@ type Batch struct {
 	Header
 	Entries []record.Entry
 	Bytes   []byte
+	// Storage is nil, or the buffer that has Bytes. A write that may outlast its caller retains it instead of copying Bytes.
+	Storage *buffer.Buffer
 
 	metadataBytes int
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -75,6 +76,7 @@ func (h *Head) Handle(w *Write) {
 		return
 	}
 	h.Runtime.Go(func() {
+		platform.GrowStack()
 		var err error
 		if w.view, err = h.Epochs.Admit(w.Epoch); err != nil {
 			err = markUnlogged(err)

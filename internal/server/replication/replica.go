@@ -243,6 +243,7 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 	if len(r.window) == 0 {
 		r.timing.PendingSince = now
 	}
+	accepted.Storage = storage
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
 	r.successor.SendBatch(accepted.Offset, storage)
 	r.wakeWriter()
