@@ -230,7 +230,7 @@ func (call *Call) Cancel() {
 	isDropped, isPartial := s.withdraw(call.id)
 	switch {
 	case isDropped:
-		call.complete(nil, errNotSent)
+		call.complete(errNotSent)
 	case isPartial && !s.isNeeded():
 		// Only the end of the connection stops a frame that has begun.
 		c.endSessionLocked(s, ErrAbandoned)
@@ -478,7 +478,7 @@ func (c *Client) attachConn(s *session, conn *Conn) bool {
 	s.connectTime = c.runtime.Now()
 	s.unsent = nil
 	if s.connectCall != nil {
-		s.connectCall.complete(nil, nil)
+		s.connectCall.complete(nil)
 	}
 	return true
 }
@@ -497,8 +497,9 @@ func DecodeResponse(header Header, body *buffer.Buffer) error {
 	return refusal
 }
 
-func (call *Call) complete(body *buffer.Buffer, err error) {
-	call.setResult(body, err)
+// complete ends a call without a response.
+func (call *Call) complete(err error) {
+	call.setResult(nil, err)
 	call.done.Notify()
 }
 
@@ -536,6 +537,6 @@ func (c *Client) endSessionLocked(s *session, cause error) {
 	}
 	slices.Sort(callIDs) // Keeps the simulation deterministic.
 	for _, id := range callIDs {
-		s.calls[id].complete(nil, cause)
+		s.calls[id].complete(cause)
 	}
 }

@@ -112,7 +112,7 @@ func (c *Client) finishHello(s *session, body *buffer.Buffer) error {
 	s.isNegotiated = true
 	for _, call := range s.helloCalls {
 		if s.calls[call.id] == call {
-			call.complete(nil, nil)
+			call.complete(nil)
 		}
 	}
 	s.helloCalls = nil
