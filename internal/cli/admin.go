@@ -21,6 +21,7 @@ type adminCommands struct {
 		DeclareLost     declareLostCommands    `cmd:"" help:"Declare a server, a disk or log ranges permanently lost."`
 		SetWeight       setWeightCommand       `cmd:"" help:"Set a chain's share of new data."`
 		SetSpareDelay   setSpareDelayCommand   `cmd:"" help:"Set how long a server is away before a spare replaces it."`
+		FinishUpgrade   finishUpgradeCommand   `cmd:"" help:"Turn on the new formats once every server is upgraded. This rules out a downgrade."`
 		Map             mapCommand             `cmd:"" help:"Print the cluster map as JSON."`
 		Token           tokenCommands          `cmd:"" help:"Create, list and revoke access tokens."`
 		Renew           renewCommand           `cmd:"" name:"renew-certificates" help:"Replace the nodes' keys and certificates."`

@@ -18,6 +18,8 @@ func TestSelectMapFor(t *testing.T) {
 		{"server", access.Principal{Role: access.RoleMember}, cluster.LatestFormat, true, true},
 		{"older server", access.Principal{Role: access.RoleMember}, 0, false, false},
 		{"admin", access.Principal{Role: access.RoleAdmin}, cluster.LatestFormat, true, true},
+		{"older client with an admin token", access.Principal{Role: access.RoleAdmin}, 0, true, true},
+		{"older mirror agent", access.Principal{Role: access.RoleMirror}, 0, false, false},
 		{"scoped admin", access.Principal{Role: access.RoleAdmin, Scopes: []string{"lab"}}, cluster.LatestFormat, true, false},
 		{"older client", access.Principal{Role: access.RoleAppend}, 0, true, false},
 	}

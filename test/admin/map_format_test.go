@@ -14,7 +14,7 @@ import (
 // A server of 2f5e6884 that gets the change ignores the new field, and refuses only that minimum_format.
 func TestChangeWithANewFieldStatesItsFormat(t *testing.T) {
 	t.Parallel()
-	c := deploymenttest.Start(t, deploymenttest.Config{})
+	c := deploymenttest.Start(t, deploymenttest.Config{HasUnfinishedUpgrade: true})
 	for _, testCase := range []struct {
 		mirror   *cluster.Mirror
 		expected int
@@ -32,5 +32,29 @@ func TestChangeWithANewFieldStatesItsFormat(t *testing.T) {
 		if committed.MinimumFormat != testCase.expected {
 			t.Errorf("mirror=%v: minimum_format = %d, expected %d", testCase.mirror, committed.MinimumFormat, testCase.expected)
 		}
+	}
+}
+
+func TestFinishUpgradeNeedsEveryServer(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{HasUnfinishedUpgrade: true})
+	c.Kill("h2-s0")
+	c.ExpectFailure("h2-s0 must show that it reads format", "admin", "finish-upgrade")
+	c.Restart("h2-s0")
+	c.WaitUntilHealthy()
+	for range 2 {
+		c.Run("admin", "finish-upgrade")
+	}
+	actual, err := c.NewClient(c.Directory.AdminTokenFile()).ClusterMap(t.Context())
+	testutil.RequireNoError(t, err)
+	if actual.MinimumFormat != cluster.LatestFormat || actual.Version != 2 {
+		t.Errorf("minimum_format=%d version=%d, expected %d and 2", actual.MinimumFormat, actual.Version, cluster.LatestFormat)
+	}
+}
+
+func TestNewClusterHasTheLatestFormat(t *testing.T) {
+	t.Parallel()
+	if actual := deploymenttest.Start(t, deploymenttest.Config{}).FetchClusterMap().MinimumFormat; actual != cluster.LatestFormat {
+		t.Errorf("minimum_format = %d, expected %d", actual, cluster.LatestFormat)
 	}
 }

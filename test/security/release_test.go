@@ -29,7 +29,7 @@ func callOnConn(t *testing.T, conn *transport.Conn, requestType protocol.Type, r
 
 func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 	t.Parallel()
-	c := deploymenttest.Start(t, deploymenttest.Config{})
+	c := deploymenttest.Start(t, deploymenttest.Config{HasUnfinishedUpgrade: true})
 	admin := createWriter(t, c)
 	admin.token = createToken(t, c, "administrator", "--role=admin")
 	head, epoch := connectToHead(t, c, admin, 0)

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -66,15 +65,7 @@ func PlanEnableMirror(s Snapshot, mirror cluster.Mirror) (*Plan, error) {
 	for _, agent := range mirror.Agents {
 		plan.addEffect("chains %v also need 'chainstore mirror run --name %s'", agent.Chains, agent.Name)
 	}
-	version := plan.Next.Version
-	plan.describePending = func(s Snapshot) string {
-		for _, server := range listChainServers(s.Map) {
-			if status := s.Statuses[server.Name]; status != nil && status.MapVersion < min(version, s.Map.Version) {
-				return fmt.Sprintf("server %s has map version %d", server.Name, status.MapVersion)
-			}
-		}
-		return ""
-	}
+	plan.awaitMap()
 	return plan.finish(s.Map)
 }
 

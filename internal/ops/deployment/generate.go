@@ -49,7 +49,7 @@ func (d Directory) Generate(file *File, probeInitialization func(*cluster.Map) (
 	inventory := &Inventory{Format: inventoryFormat, ClusterID: previous.ClusterID, IsInsecure: file.isInsecure, Registry: file.registry}
 	inventory.Servers = listServers(file, slices.Concat(previous.Servers, previous.FormerServers))
 	inventory.FormerServers = listFormerServers(file, previous, inventory)
-	if firstMap != nil && probeInitialization != nil && !slices.Equal(firstMap.Encode(), buildFirstMap(inventory, file.spareCount).Encode()) {
+	if firstMap != nil && probeInitialization != nil && !hasSameContent(firstMap, buildFirstMap(inventory, file.spareCount)) {
 		isInitialized, err := probeInitialization(firstMap)
 		if isInitialized {
 			firstMap = nil
@@ -244,8 +244,16 @@ func buildFirstMap(inventory *Inventory, spareCount int) *cluster.Map {
 	chains, spares := PlaceChains(servers, spareCount)
 	firstMap := cluster.NewMap(inventory.ClusterID, chains)
 	firstMap.Spares = spares
+	firstMap.MinimumFormat = cluster.LatestFormat
 	firstMap.SpareDelaySeconds = uint64(DefaultSpareDelay / time.Second)
 	return firstMap
+}
+
+// hasSameContent ignores the format of stored, which an earlier release may have written.
+func hasSameContent(stored, built *cluster.Map) bool {
+	restated := *stored
+	restated.MinimumFormat = built.MinimumFormat
+	return slices.Equal(restated.Encode(), built.Encode())
 }
 
 func listWarnings(file *File, previous, inventory *Inventory, firstMap *cluster.Map) []string {

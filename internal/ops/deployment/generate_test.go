@@ -216,3 +216,20 @@ func TestEndpointsSpreadOverLargeFleet(t *testing.T) {
 		t.Errorf("121 servers give %d distinct endpoints, expected 100", actual)
 	}
 }
+
+func TestFirstMapOfAnEarlierReleaseIsNoChangeOfTheChains(t *testing.T) {
+	directory := Directory(filepath.Join(t.TempDir(), "deployment"))
+	result, err := generate(t, directory, sampleFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier := *result.FirstMap
+	earlier.MinimumFormat = 0
+	if !hasSameContent(&earlier, result.FirstMap) {
+		t.Error("a map that differs only in minimum_format counts as changed")
+	}
+	earlier.SpareDelaySeconds++
+	if hasSameContent(&earlier, result.FirstMap) {
+		t.Error("a map with another spare delay counts as unchanged")
+	}
+}

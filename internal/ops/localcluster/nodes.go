@@ -123,6 +123,7 @@ func (c *Cluster) buildInitialMap() *cluster.Map {
 	}
 	memberCount := len(servers) - c.layout.Spares
 	clusterMap := cluster.NewMap(c.layout.ClusterID, slices.Collect(slices.Chunk(servers[:memberCount], cluster.ReplicaCount)))
+	clusterMap.MinimumFormat = cluster.LatestFormat
 	clusterMap.Spares = servers[memberCount:]
 	clusterMap.SpareDelaySeconds = uint64(spareDelay.Seconds())
 	return clusterMap

@@ -44,6 +44,8 @@ type Config struct {
 	ArchiveDiskCount int
 	// IsReclassified makes archive disks of the log disks, and adds a new log disk.
 	IsReclassified bool
+	// HasUnfinishedUpgrade gives the cluster the map that cluster.OldestSupportedRelease would have created.
+	HasUnfinishedUpgrade bool
 }
 
 // Cluster is a running, secure deployment. Its methods fail the test on an error.
@@ -84,6 +86,12 @@ func Start(t *testing.T, config Config) *Cluster {
 		}
 	})
 	c.Init()
+	if config.HasUnfinishedUpgrade {
+		firstMap, err := c.Directory.ReadFirstMap()
+		testutil.RequireNoError(t, err)
+		firstMap.MinimumFormat = 0
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(string(c.Directory), "first-map.json"), firstMap.Encode(), 0o600))
+	}
 	for _, node := range c.Inventory.Registry.Nodes {
 		c.Restart(node.Name)
 	}

@@ -28,7 +28,8 @@ func planUpgrade(binary string, mixed []episode) (plan []episode) {
 			plan = append(plan, mixed...)
 		}
 	}
-	return append(plan, episode{name: "raise-format", inject: (*injector).raiseFormat}, episode{name: "kill-cluster", inject: (*injector).killCluster})
+	raiseFormat := func(i *injector, ctx context.Context) error { return i.raiseFormat(ctx, binary) }
+	return append(plan, episode{name: "raise-format", inject: raiseFormat}, episode{name: "kill-cluster", inject: (*injector).killCluster})
 }
 
 // upgradeHost drains with the old command, and undrains with the new one.
@@ -61,23 +62,6 @@ func (i *injector) upgradeHost(ctx context.Context, host int, binary string) err
 	return nil
 }
 
-// changeFormat gives the map the newest format that any server reads.
-func (i *injector) changeFormat(ctx context.Context) error {
-	status, err := i.session.Client.Status(ctx)
-	if err != nil {
-		return err
-	}
-	current, err := i.session.Client.ClusterMap(ctx)
-	if err != nil {
-		return err
-	}
-	next := current.Next()
-	for _, server := range status.Servers {
-		next.MinimumFormat = max(next.MinimumFormat, server.MapFormat)
-	}
-	return i.session.Client.ChangeClusterMap(ctx, next)
-}
-
 // expectFormatRefusal adds a field that the old release does not know. Each attempt may reach another server.
 func (i *injector) expectFormatRefusal(ctx context.Context) error {
 	for range 2 * len(i.cluster.listNodes("server")) {
@@ -107,8 +91,14 @@ func addMirror(ctx context.Context, store *client.Client) error {
 }
 
 // raiseFormat also checks that the old command can no longer change the map.
-func (i *injector) raiseFormat(ctx context.Context) error {
-	if err := waitUntil(ctx, recoveryTimeout, func() error { return i.changeFormat(ctx) }); err != nil {
+func (i *injector) raiseFormat(ctx context.Context, binary string) error {
+	newTarget := i.target
+	newTarget.Binary = binary
+	err := waitUntil(ctx, recoveryTimeout, func() error {
+		_, err := newTarget.RunCommand(ctx, nil, "admin", "finish-upgrade")
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if _, err := i.target.RunCommand(ctx, nil, "admin", "set-weight", "0", "0.5"); err == nil || !strings.Contains(err.Error(), "format") {
