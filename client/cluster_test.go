@@ -289,7 +289,7 @@ func TestDirectViewSendsOneRequest(t *testing.T) {
 	client.ExpectCode(t, dropValue(c.Direct(current.Head().Address, current.Epoch-1).Append(t.Context(), prefix, []byte("frame"))), client.ErrWrongEpoch)
 	receipt, err := c.Direct(current.Head().Address, current.Epoch).Append(t.Context(), prefix, []byte("frame"))
 	requireSuccess(t, err)
-	client.ExpectCode(t, dropValue(c.Direct(current.Head().Address, current.Epoch).FileSize(t.Context(), receipt.File)), client.ErrWrongEpoch)
+	client.ExpectCode(t, dropValue(c.Direct(current.Tail().Address, current.Epoch-1).FileSize(t.Context(), receipt.File)), client.ErrWrongEpoch)
 	tail := c.Direct(current.Tail().Address, current.Epoch)
 	requireSuccess(t, dropValue(tail.ReadReceipt(t.Context(), receipt)))
 	if files, err := client.CollectFiles(tail.ListFiles(t.Context(), prefix)); err != nil || len(files) != 1 {

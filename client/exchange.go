@@ -157,6 +157,7 @@ func (e *exchange) finishCall(now time.Time) {
 	e.window.release(&e.slot, latency, now)
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
+		e.recordTailLatency(latency)
 	} else if e.window != nil {
 		c.router.recordReceipt(e.chain, e.sizeBytes, latency, now)
 	}
@@ -171,9 +172,7 @@ func (e *exchange) recordFailure(err error, now time.Time) {
 	e.isLocalError = isLocalFailure(err)
 	e.isTimeout = isTimeout(err) || errors.Is(err, transport.ErrAbandoned)
 	c.topology.observeProjection(e.err.Projection)
-	// A listing that names an old cluster map must start again with the new one.
-	listing, isListing := e.request.(*listRequest)
-	e.isDone = !isRetryable(e.err.Code) || isListing && e.err.MapVersion > listing.MapVersion
+	e.isDone = e.isDecisive(e.err)
 	// Any other refusal may be specific to this request.
 	if _, hasCode := errors.AsType[*Error](err); !e.isDone && !e.isLocalError && !e.isTimeout && (!hasCode || e.err.Code == ErrWrongEpoch) {
 		e.breaker.recordOutcome(e.epoch, e.err, now)
@@ -181,6 +180,12 @@ func (e *exchange) recordFailure(err error, now time.Time) {
 		e.breaker.recordOutcome(e.epoch, nil, now)
 	}
 	e.scheduleRetry(now)
+}
+
+// isDecisive reports whether no retry can change failure. A listing that names an old cluster map must start again with the new one.
+func (e *exchange) isDecisive(failure *Error) bool {
+	listing, isListing := e.request.(*listRequest)
+	return !isRetryable(failure.Code) || isListing && failure.MapVersion > listing.MapVersion
 }
 
 func (e *exchange) scheduleRetry(now time.Time) {
@@ -372,13 +377,11 @@ func (e *exchange) run() error {
 		now := o.client.runtime.Now()
 		wakeTime := e.collect(now)
 		o.extendDeadline(baseDeadline, e.measureProgressTime())
+		memberWakeTime, isTailDeferred := e.readFromMembers(now)
 		if e.isDone && e.err == nil {
 			return nil
 		} else if e.isDone {
 			return e.err
-		}
-		if e.readFromMembers() {
-			return nil
 		}
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, e.describeFailure())
@@ -386,7 +389,10 @@ func (e *exchange) run() error {
 		if e.shouldReroute(now) {
 			return errRerouted
 		}
-		e.wait(earlierTime(wakeTime, e.send(now)))
+		if !isTailDeferred {
+			wakeTime = earlierTime(wakeTime, e.send(now))
+		}
+		e.wait(earlierTime(wakeTime, memberWakeTime))
 	}
 }
 

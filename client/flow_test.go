@@ -63,7 +63,7 @@ func (m *mockCluster) newCountingClient() (*Client, *countingNetwork) {
 	return m.newClient(), sockets
 }
 
-func TestRequestThatARunningServerHoldsIsSentOnce(t *testing.T) {
+func TestHeldWriteIsSentOnceAndHeldReadToTwoMembers(t *testing.T) {
 	runMockWithLoad(t, 3, func(m *mockCluster, c *Client) {
 		chain := m.chains[m.warmUp(c)]
 		writeCount, readCount := m.countWrites(), 0
@@ -79,8 +79,8 @@ func TestRequestThatARunningServerHoldsIsSentOnce(t *testing.T) {
 		receipt, err := c.Append(t.Context(), "camera", []byte("frame"))
 		m.requireSuccess(err)
 		_, err = c.ReadReceipt(t.Context(), receipt)
-		if writeCount = m.countWrites() - writeCount; err != nil || writeCount != 1 || readCount != 1 {
-			t.Errorf("error=%v writes=%d reads=%d, expected 1 write and 1 read", err, writeCount, readCount)
+		if writeCount = m.countWrites() - writeCount; err != nil || writeCount != 1 || readCount != 2 {
+			t.Errorf("error=%v writes=%d reads=%d, expected 1 write and 2 reads", err, writeCount, readCount)
 		}
 	})
 }

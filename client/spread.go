@@ -59,7 +59,7 @@ func (c *Client) selectReader(chainID uint32, number uint64) (chain *chainView, 
 }
 
 // tryReader makes one attempt at a member before the tail, and waits for as long as that
-// answers its probes. Only a success counts, because the tail alone reports absence.
+// answers its probes. Only a success counts.
 func (o *operation) tryReader(chain *chainView, reader role, request *readRequest) (isAnswered bool) {
 	e := o.newRoleExchange(chain, reader, request)
 	defer e.close()

@@ -54,6 +54,7 @@ type chainView struct {
 	breakers   [roleCount]circuitBreaker
 	// Small writes have their own window, so that they do not wait for a large one's receipt.
 	smallWindow, largeWindow sendWindow
+	readers                  chainReaders
 	// load belongs to the router.
 	load chainLoad
 }

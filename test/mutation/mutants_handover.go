@@ -108,7 +108,4 @@ var _ = registerMutants([]mutant{
 	{"R7", "A manifest is read without a confirmation", tailHandoverTest, []edit{
 		{"server/tail/manifest.go", "if confirmError != nil {", "if false {"},
 	}},
-	{"R7", "Any member reports an object absent", tailHandoverTest, []edit{
-		{"server/tail/manifest.go", "err != nil && !view.Replica.IsTail()", "false"},
-	}},
 })

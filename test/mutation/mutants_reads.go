@@ -2,11 +2,26 @@ package main
 
 // Mutants of the reads that members other than the tail serve.
 var _ = registerMutants([]mutant{
-	{"R7", "Any member reports absence", nameScript("TestR7OnlyTheTailReportsAbsenceAndListings"), []edit{
-		{"server/tail/tail.go", "err != nil && !view.Replica.IsTail()", "false"},
+	{"R7", "A member reports absence at its own watermark", nameScript("TestR7MemberDoesNotDenyWhatTheTailMayHaveReturned"), []edit{
+		{"server/lookup/current.go", " || replica.IsTail()", " || true"},
 	}},
-	{"R7", "Any member lists", nameScript("TestR7OnlyTheTailReportsAbsenceAndListings"), []edit{
-		{"server/tail/tail.go", "list.Epoch, (*replication.Replica).IsTail,", "list.Epoch, (*replication.Replica).MayServeBytes,"},
+	{"R7", "A member lists at its own watermark", nameScript("TestR7NoAnswerGoesBackwardBetweenMembers"), []edit{
+		{"server/tail/tail.go", "return t.Finder.FindCurrent(view, search)", "return t.Finder.(*lookup.Finder).FindResult(view, search)"},
+	}},
+	{"R7", "A member reports an object absent at its own watermark", nameScript("TestR7NoAnswerGoesBackwardBetweenMembers"), []edit{
+		{"server/tail/manifest.go", "t.Finder.FindCurrent(", "t.Finder.(*lookup.Finder).FindResult("},
+	}},
+	{"R7", "A member ignores that a file has grown", nameScript("TestR7NoAnswerGoesBackwardBetweenMembers"), []edit{
+		{"server/lookup/current.go", " && a.Range() == b.Range()", ""},
+	}},
+	{"R7", "A member reports absence without a proof for what it has received", nameScript("TestR7MemberNeedsAProofUpToItsReceivedOffset"), []edit{
+		{"server/lookup/current.go", "return err == nil && slices", "return err != nil || slices"},
+	}},
+	{"R7", "A member waits for every commit", nameScript("TestR7MemberReportsAbsenceWhileTheTailIsStalled"), []edit{
+		{"server/lookup/current.go", "return err == nil && slices", "return false && err == nil && slices"},
+	}},
+	{"R7", "Reads stay at a slow tail", nameScript("TestR7ClientReadsWhileTheTailIsSlow"), []edit{
+		{"../client/memberread.go", "isDue = !now.Before(wakeTime)", "wakeTime = now.Add(maxWait)"},
 	}},
 	{"R7", "A member behind the tail returns bytes", nameScript("TestR7MemberBehindTheTailServesNoRead"), []edit{
 		{"server/replication/replica.go", "return r.Index <=", "return true || r.Index <="},

@@ -27,13 +27,13 @@ func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
 		s.sendWrite(s.newAppend("uncommitted")).expectPending()
 		for _, m := range []*machine{s.a, s.b} {
 			expectEqual(s, m.name+" holds the blob", m.holdsPayload("uncommitted"), true)
-			s.sendReadTo(m, s.readLatestProjection().ID(), locateNext(receipt, "uncommitted")).expectError(protocol.WrongEpoch)
+			s.sendReadTo(m, s.readLatestProjection().ID(), locateNext(receipt, "uncommitted")).expectError(protocol.Unavailable)
 		}
 	})
 }
 
 // A member whose watermark is behind would deny bytes that the tail has already returned.
-func TestR7OnlyTheTailReportsAbsenceAndListings(t *testing.T) {
+func TestR7MemberDoesNotDenyWhatTheTailMayHaveReturned(t *testing.T) {
 	t.Parallel()
 	t.Run("before the commit", func(t *testing.T) {
 		checkMembersBehindTheWatermark(t, 0, func(read *call) { read.expectError(protocol.Unavailable) })
@@ -63,12 +63,10 @@ func checkMembersBehindTheWatermark(t *testing.T, watermarkCount int, checkTailR
 		second := locateNext(receipt, "second")
 		checkTailRead(s.sendRead(second))
 		check := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadCheck, Name: second.File, Offset: second.Offset, Length: second.Length}
-		absentObject := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadManifest, Name: "absent"}
 		for _, m := range []*machine{s.a, s.b} {
-			s.sendReadTo(m, epoch, second).expectError(protocol.WrongEpoch)
-			s.send(m, protocol.TypeRead, check.Append(nil)).expectError(protocol.WrongEpoch)
-			s.send(m, protocol.TypeRead, absentObject.Append(nil)).expectError(protocol.WrongEpoch)
-			s.sendListingTo(m, epoch, 1).expectError(protocol.WrongEpoch)
+			for _, pending := range []*call{s.sendReadTo(m, epoch, second), s.send(m, protocol.TypeRead, check.Append(nil))} {
+				pending.expectError(protocol.Unavailable)
+			}
 		}
 	})
 }
@@ -86,6 +84,8 @@ func TestR7MemberBehindTheTailServesNoRead(t *testing.T) {
 			s.sendWrite(s.newAppend("second")).expectPending()
 			second := locateNext(receipt, "second")
 			s.sendReadTo(s.c, s.readLatestProjection().ID(), second).expectError(protocol.WrongEpoch)
+			s.sendObjectReadTo(s.c, "absent").expectError(protocol.WrongEpoch)
+			s.sendListingTo(s.c, s.readLatestProjection().ID(), 1).expectError(protocol.WrongEpoch)
 			s.sendRead(second).expectError(expected)
 		})
 	}
@@ -100,5 +100,6 @@ func TestR7EarlierMemberServesNoReadAfterANewerEpoch(t *testing.T) {
 		s.waitForMembers(s.a, s.c)
 		expectEqual(s, "epoch of b", s.b.getStatus().Projection.ID(), epoch)
 		s.sendReadTo(s.b, epoch, receipt).expectError(protocol.WrongEpoch)
+		s.sendListingTo(s.b, epoch, 1).expectError(protocol.WrongEpoch)
 	})
 }

@@ -200,9 +200,11 @@ func (s *script) sendRead(receipt protocol.Receipt) *call {
 	return s.sendReadTo(s.findTail(), s.readLatestProjection().ID(), receipt)
 }
 
-func (s *script) sendObjectRead(name string) *call {
+func (s *script) sendObjectRead(name string) *call { return s.sendObjectReadTo(s.findTail(), name) }
+
+func (s *script) sendObjectReadTo(m *machine, name string) *call {
 	request := protocol.ReadRequest{Epoch: s.readLatestProjection().ID(), Mode: protocol.ReadManifest, Name: name}
-	read := s.send(s.findTail(), protocol.TypeRead, request.Append(nil))
+	read := s.send(m, protocol.TypeRead, request.Append(nil))
 	read.isObjectRead = true
 	return read
 }

@@ -46,10 +46,11 @@ func (f *Finder) FindBlob(requester diskqueue.Requester, view *epoch.View, name 
 		return nil, err
 	}
 	query := protocol.Query{Kind: protocol.QueryChunks, Name: name, Range: blob, Limit: 1}
-	chunks, err := f.Find(view, Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: HasEntry})
+	found, err := f.FindCurrent(view, Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: HasEntry})
 	if err != nil {
 		return nil, err
 	}
+	chunks := found.Entries
 	if len(chunks) == 0 || chunks[0].Range() != blob {
 		return nil, protocol.Errorf(protocol.NotFound, "range %v of file %q is not one blob", blob, name)
 	}

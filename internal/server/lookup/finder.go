@@ -48,6 +48,8 @@ type Search struct {
 	AcceptsUnidentifiedLoss bool
 	// isMissExpected saves the query without a proof that otherwise comes first.
 	isMissExpected bool
+	// uncommittedEnd, if it exceeds the watermark, makes the current log visible up to it. No client may get that result.
+	uncommittedEnd uint64
 }
 
 // HasEntry is a Search.IsSufficient for which any entry is enough.
@@ -97,7 +99,7 @@ func repeatAfterLoss(search func() error) error {
 func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query}
 	if search.EndEpoch == 0 {
-		request.Watermark = view.Replica.Watermark()
+		request.Watermark = max(view.Replica.Watermark(), search.uncommittedEnd)
 	}
 	if search.IsSufficient != nil && !search.isMissExpected {
 		// A positive answer needs no coverage.

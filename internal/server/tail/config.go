@@ -34,8 +34,7 @@ type Epochs interface {
 
 // Finder finds records and reads their verified payloads. See lookup.Finder.
 type Finder interface {
-	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
-	FindResult(view *epoch.View, search lookup.Search) (lookup.Result, error)
+	FindCurrent(view *epoch.View, search lookup.Search) (lookup.Result, error)
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error

@@ -4,7 +4,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -14,7 +13,7 @@ import (
 // refuses every other blob, since the caller may lack the permission to read data.
 func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexRequest) {
 	arrival := t.Runtime.Now()
-	t.serveConfirmed(request, index.Epoch, (*replication.Replica).MayServeBytes, func(view *epoch.View) error {
+	t.serveConfirmed(request, index.Epoch, func(view *epoch.View) error {
 		requester := diskqueue.NewReader(request.Caller(), index.Range.Length())
 		blob, err := t.Finder.FindBlob(requester, view, index.File, index.Range)
 		if err != nil {

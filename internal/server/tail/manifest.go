@@ -27,11 +27,11 @@ type foundObject struct {
 // so that the round trip to an earlier owner adds little latency.
 func (t *Tail) readManifest(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool, arrival time.Time) error {
 	view, err := t.Epochs.Admit(read.Epoch)
+	if err == nil {
+		err = t.checkRole(view)
+	}
 	if err != nil {
 		return err
-	}
-	if !view.Replica.MayServeBytes() {
-		return t.newNotTailError(view)
 	}
 	var confirmError error
 	confirmed := t.Runtime.NewSignal()
@@ -46,13 +46,10 @@ func (t *Tail) readManifest(request *transport.Request, read *protocol.ReadReque
 	if confirmError != nil {
 		return confirmError
 	}
-	if err == nil {
-		err = t.replyWithManifest(request, requester, read, object, mayReadContent, arrival)
+	if err != nil {
+		return err
 	}
-	if err != nil && !view.Replica.IsTail() {
-		return t.newNotTailError(view)
-	}
-	return err
+	return t.replyWithManifest(request, requester, read, object, mayReadContent, arrival)
 }
 
 // findObject returns NotFound only if this chain owns the slot, and it and every earlier owner have proven the absence.
@@ -62,7 +59,7 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 	if !role.HasTenure() {
 		return foundObject{}, t.Slots.ReferToOwner(role)
 	}
-	local, localError := t.Finder.FindResult(view, lookup.NewObjectSearch(name).Before(role.FreezeEpoch).ForReader(requester))
+	local, localError := t.Finder.FindCurrent(view, lookup.NewObjectSearch(name).Before(role.FreezeEpoch).ForReader(requester))
 	switch {
 	case len(local.Entries) > 0 && !local.MayBeSuperseded:
 		return foundObject{chain: view.Projection.Chain, entry: &local.Entries[0]}, nil

@@ -1,8 +1,7 @@
 // Package tail serves reads and listings. Every answer that depends on the log,
 // including "unwritten", follows a confirmation of the epoch.
 //
-// The members before the tail also return the bytes that are visible to them, for
-// clients whose tail is stalled. Their watermark may be behind, so they report no absence.
+// The members before the tail give the same answers, for clients whose tail is stalled or saturated.
 package tail
 
 import (
@@ -19,7 +18,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
-	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -39,13 +37,11 @@ type Tail struct {
 // New returns the read path of a server.
 func New(config Config) *Tail { return &Tail{config} }
 
-// serveConfirmed runs serve on its own task once the epoch requested is confirmed, if
-// mayServe accepts this member. serve replies unless it returns an error. Only the tail
-// passes that error on.
-func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, mayServe func(*replication.Replica) bool, serve func(view *epoch.View) error) {
+// serveConfirmed runs serve on its own task once the epoch requested is confirmed. serve replies unless it returns an error.
+func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
 	confirm := func(view *epoch.View) {
-		if !mayServe(view.Replica) {
-			request.Fail(t.newNotTailError(view))
+		if err := t.checkRole(view); err != nil {
+			request.Fail(err)
 			return
 		}
 		t.Epochs.StartConfirmation(view, func(err error) {
@@ -53,9 +49,6 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 				if err == nil {
 					platform.GrowStack()
 					err = serve(view)
-					if err != nil && !view.Replica.IsTail() {
-						err = t.newNotTailError(view)
-					}
 				}
 				if err != nil {
 					request.Fail(err)
@@ -76,8 +69,11 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 	})
 }
 
-func (t *Tail) newNotTailError(view *epoch.View) error {
-	return view.NewWrongEpochError("%s is not the tail", t.Name)
+func (t *Tail) checkRole(view *epoch.View) error {
+	if !view.Replica.MayServeBytes() {
+		return view.NewWrongEpochError("%s is behind the tail", t.Name)
+	}
+	return nil
 }
 
 // Read answers an authorized read request. It does not block. Unless mayReadContent,
@@ -95,7 +91,7 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 	if read.Mode == protocol.ReadData {
 		request.ExpectResponse(int(read.Length))
 	}
-	t.serveConfirmed(request, read.Epoch, (*replication.Replica).MayServeBytes, func(view *epoch.View) error {
+	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
 		file, err := lookup.ResolveFile(view, read.Name)
 		if err != nil {
 			return err
@@ -147,11 +143,11 @@ func (t *Tail) visitChunks(requester diskqueue.Requester, view *epoch.View, file
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
 		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
-		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
+		found, err := t.Finder.FindCurrent(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
 		if err != nil {
 			return err
 		}
-		count := 0
+		chunks, count := found.Entries, 0
 		for ; coversStart(chunks[count:]); count++ {
 			remaining.Start = chunks[count].Range().End
 		}
@@ -180,7 +176,7 @@ func (t *Tail) readChunks(requester diskqueue.Requester, chunks []record.Entry, 
 // includesSystem, it omits the names in record.SystemDirectory.
 func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, includesSystem bool) {
 	request.ExpectResponse(list.Query.Limit * listedEntryBytes)
-	t.serveConfirmed(request, list.Epoch, (*replication.Replica).IsTail, func(view *epoch.View) error {
+	t.serveConfirmed(request, list.Epoch, func(view *epoch.View) error {
 		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1, AcceptsUnidentifiedLoss: list.AcceptsUnidentifiedLoss}
 		if list.Query.Kind == protocol.QueryChunks {
@@ -221,10 +217,10 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 // findPage replaces the entries that it omits with later ones, because a short page ends a listing.
 func (t *Tail) findPage(view *epoch.View, search lookup.Search, includesSystem bool) (page lookup.Result, err error) {
 	if includesSystem {
-		return t.Finder.FindResult(view, search)
+		return t.Finder.FindCurrent(view, search)
 	}
 	for {
-		found, err := t.Finder.FindResult(view, search)
+		found, err := t.Finder.FindCurrent(view, search)
 		if err != nil {
 			return lookup.Result{}, err
 		}

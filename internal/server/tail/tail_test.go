@@ -44,18 +44,13 @@ func (f *fixture) TryAdmit(cluster.EpochID) *epoch.View              { return ni
 func (f *fixture) Admit(cluster.EpochID) (*epoch.View, error)        { return f.view, f.admitError }
 func (f *fixture) StartConfirmation(_ *epoch.View, done func(error)) { done(f.confirmError) }
 
-func (f *fixture) Find(_ *epoch.View, search lookup.Search) (entries []record.Entry, err error) {
+func (f *fixture) FindCurrent(_ *epoch.View, search lookup.Search) (result lookup.Result, err error) {
 	for _, blob := range []rangeset.Range{{End: 3}, {Start: 3, End: 6}, {Start: 8, End: 10}} {
 		if search.Kind == protocol.QueryChunks && blob.Overlaps(search.Range) {
-			entries = append(entries, record.Entry{Record: record.Record{Offset: blob.Start, Length: blob.Length()}})
+			result.Entries = append(result.Entries, record.Entry{Record: record.Record{Offset: blob.Start, Length: blob.Length()}})
 		}
 	}
-	return entries, f.findError
-}
-
-func (f *fixture) FindResult(view *epoch.View, search lookup.Search) (lookup.Result, error) {
-	entries, err := f.Find(view, search)
-	return lookup.Result{Entries: entries}, err
+	return result, f.findError
 }
 
 func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) (int, error) {
@@ -88,7 +83,7 @@ func TestReadAnswersOnlyProvenResults(t *testing.T) {
 		{name: "unproven hole", read: protocol.ReadRequest{Offset: 6, Length: 1}, faults: fixture{findError: protocol.Unavailable}, expectedError: protocol.Unavailable},
 		{name: "lost payload", read: protocol.ReadRequest{Length: 1}, faults: fixture{readError: protocol.Errorf(protocol.DataLost, "")}, expectedError: protocol.DataLost},
 		{name: "data before the tail", server: "a", read: protocol.ReadRequest{Length: 1}, expectedData: "0"},
-		{name: "hole before the tail", server: "a", read: protocol.ReadRequest{Offset: 6, Length: 1}, expectedError: protocol.WrongEpoch},
+		{name: "hole before the tail", server: "a", read: protocol.ReadRequest{Offset: 6, Length: 1}, expectedError: protocol.Unwritten},
 		{name: "not admitted", read: protocol.ReadRequest{Length: 1}, faults: fixture{admitError: wrongEpoch}, expectedError: protocol.WrongEpoch},
 		{name: "unconfirmed data", read: protocol.ReadRequest{Length: 1}, faults: fixture{confirmError: wrongEpoch}, expectedError: protocol.WrongEpoch},
 		{name: "unconfirmed hole", read: protocol.ReadRequest{Offset: 6, Length: 1}, faults: fixture{confirmError: wrongEpoch}, expectedError: protocol.WrongEpoch},
