@@ -94,7 +94,7 @@ func countReaders(projection *cluster.Projection) int {
 func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.Time) {
 	rank := 0
 	e.chain.readers.update(projection.Epoch, func(selector *placement.ReaderSelector) {
-		if rank = selector.Select(countReaders(projection)); rank > 0 {
+		if rank = selector.SelectFor(e.operation.ctx, countReaders(projection)); rank > 0 {
 			e.memberRead.tailTime = now.Add(selector.SelectHedgeDelay(0, e.isMeasured()))
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -59,7 +60,12 @@ func (w *Workload) Run(ctx context.Context, c *Client) {
 	runtime := w.config.Runtime
 	worker := worker{Workload: w, client: c, random: rand.New(rand.NewPCG(runtime.Uint64(), runtime.Uint64()))}
 	for ctx.Err() == nil {
-		o := worker.issueOperation(context.WithoutCancel(ctx))
+		operationCtx := context.WithoutCancel(ctx)
+		// Half of the reads go to a random member, and the client chooses for the others.
+		if number := int(runtime.Uint64() % (2 * placement.ReaderCount)); number < placement.ReaderCount {
+			operationCtx = placement.WithReader(operationCtx, number)
+		}
+		o := worker.issueOperation(operationCtx)
 		w.learnResult(&o)
 		delay := time.Duration(worker.random.ExpFloat64() * float64(w.config.Interval))
 		if o.Error == protocol.Unavailable || o.Error == protocol.WrongEpoch || o.Error == protocol.Overloaded {

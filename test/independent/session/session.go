@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/test/independent/history"
 	"github.com/rivenmoor/chainstore/test/independent/payload"
 )
@@ -105,6 +107,10 @@ func (s *Session) record(sender driver, operation history.Operation, timeout tim
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	// Half of the Go client's reads go to a random member.
+	if number := rand.IntN(2 * placement.ReaderCount); number < placement.ReaderCount {
+		ctx = placement.WithReader(ctx, number)
+	}
 	operation.Start = time.Now()
 	err := sender.send(ctx, &operation, data)
 	operation.End = time.Now()
