@@ -1,6 +1,7 @@
 package filesystem
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -52,7 +53,7 @@ func ReadCachedDescriptor(descriptor uintptr, destination []byte, offset int64) 
 // readIfCached fills suffix with the end of r if all of r is cached. Neither of its two calls
 // suffices: cachestat counts pages that are still being read, and on recent kernels a read
 // with RWF_NOWAIT starts the device. On a filesystem without RWF_NOWAIT any read can block,
-// so nothing counts as cached there.
+// so nothing counts as cached there, unless it has no device.
 func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
 	var status unix.Cachestat_t
 	pageBytes := uint64(os.Getpagesize())
@@ -63,7 +64,16 @@ func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
 	}
 	offset := int64(r.End) - int64(len(suffix))
 	count, err := unix.Preadv2(descriptor, [][]byte{suffix}, offset, unix.RWF_NOWAIT)
+	if errors.Is(err, unix.EOPNOTSUPP) && isInMemory(descriptor) {
+		count, err = unix.Pread(descriptor, suffix, offset)
+	}
 	return err == nil && count == len(suffix)
+}
+
+// isInMemory reports whether a file is on tmpfs. Only such files have seals, and unlike statfs, that question never reaches a disk.
+func isInMemory(descriptor int) bool {
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_GET_SEALS, 0)
+	return err == nil
 }
 
 // StartLoad implements CachedFile.

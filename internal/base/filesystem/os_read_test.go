@@ -71,19 +71,39 @@ func supportsNonblockingRead(descriptor int) bool {
 	return !errors.Is(err, unix.EOPNOTSUPP)
 }
 
-// A plain read of cached pages can block: they may still be loading, or FUSE and NFS may revalidate them.
-func TestNothingIsCachedWithoutNonblockingReads(t *testing.T) {
-	descriptor, err := unix.MemfdCreate("file", unix.MFD_CLOEXEC)
-	if err != nil {
-		t.Fatal(err)
-	}
+// expectCached writes to descriptor, closes it, and compares the result of a cached read.
+func expectCached(t *testing.T, descriptor int, expected bool) {
+	t.Helper()
 	defer unix.Close(descriptor)
 	if _, err := unix.Write(descriptor, []byte("content")); err != nil {
 		t.Fatal(err)
 	}
-	if actual, expected := ReadCachedDescriptor(uintptr(descriptor), make([]byte, 7), 0), supportsNonblockingRead(descriptor); actual != expected {
-		t.Errorf("ReadCachedDescriptor = %t, expected %t like the support for RWF_NOWAIT", actual, expected)
+	data := make([]byte, 7)
+	if actual := ReadCachedDescriptor(uintptr(descriptor), data, 0); actual != expected || actual && string(data) != "content" {
+		t.Errorf("ReadCachedDescriptor = %t with %q, expected %t", actual, data, expected)
 	}
+}
+
+// A plain read of cached pages can block: they may still be loading, or FUSE and NFS may revalidate them. Like those, ramfs lacks RWF_NOWAIT and seals.
+func TestNothingIsCachedWithoutNonblockingReads(t *testing.T) {
+	directory := t.TempDir()
+	if err := unix.Mount("ramfs", directory, "ramfs", 0, ""); err != nil {
+		t.Skipf("cannot mount ramfs: %v", err)
+	}
+	defer func() { _ = unix.Unmount(directory, 0) }()
+	descriptor, err := unix.Open(directory+"/file", unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectCached(t, descriptor, supportsNonblockingRead(descriptor))
+}
+
+func TestFileOnTmpfsIsCached(t *testing.T) {
+	descriptor, err := unix.MemfdCreate("file", unix.MFD_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectCached(t, descriptor, true)
 }
 
 func TestLoadCachesOnlyItsRanges(t *testing.T) {
