@@ -1,24 +1,33 @@
-# Reads while the tail is stalled
+# Reads, lookups and listings at every member
 
 ## Problem
 
-A pause of 2 s causes no epoch change, so every read of the tail's chain waited for it: p99.9 was 1,998 ms in `pause-flapping reads`.
+Only the tail reported absence, sizes and listings. A paused tail therefore stopped every listing of the cluster for 2 to 13 s, since a listing needs all chains.
+Small reads left the tail only when it was silent, so a slow or saturated tail kept them.
 
-## Options
+## The server
+
+A member before the tail learns of a commit late. But a committed batch has reached every member, so its received offset bounds what any answer has included.
 
 | Option | Result |
 | --- | --- |
-| Remove a paused tail sooner | Not built. Each pause would cost three epochs and a repair. |
-| Every member answers everything, after asking the tail for its watermark | Not built. It needs the tail. |
-| Any member returns its visible bytes | Wrong. A repairing member behind the tail commits first, and the tail then denies bytes that a client has read. |
-| The members before the tail return their visible bytes | Chosen. |
+| Ask the tail for its watermark | Rejected: it is the tail that stalls |
+| Always wait until the received offset is committed | Right, and used for the first 50 ms, in which it saves a query. With a stalled tail it waits for the new epoch |
+| Search up to the received offset, and wait if an entry is uncommitted | Rejected: a file's size and a directory have no log position, and an uncommitted name can displace another from a page |
+| Search at the watermark and at the received offset, and compare | Chosen. It needs nothing from the index, and 2f5e6884 answers both queries as a peer |
 
-The watermark passes these members after the tail and before the receipt. So they have every acknowledged blob, and nothing that the
-tail lacks. They may lack what the tail has already returned, so they report no absence, size or listing. They answer all of that with
-`wrong epoch`, as servers of the first release answer every read, so no message changed.
+The second search has R8's proof, so a peer supplies it while the local sync lags. Any failure of it, also `data_lost` for a range that nobody has synced yet, only makes the request wait.
+A listing of a prefix that has an uncommitted append on the stalled chain still waits, because the tail may have returned that size.
 
-The client asks them only when the tail has not answered a probe, and keeps its attempt at the tail. It takes only a success from them.
+## The client
 
-With that, p99.9 was 74, 76 and 84 ms in three runs of 40 s on an idle machine, and the slowest read took 178 ms. At a load average above 200 it was 376 ms.
+| Option | Result |
+| --- | --- |
+| Spread all reads evenly | Rejected: every hot block would be in three page caches, and every reader would hold three connections per chain |
+| The tail flags its saturation in the response | Rejected: a paused or slow tail sends none, so latencies were needed anyway |
+| A mean latency per member, with a bias for the tail | Chosen |
 
-While one member is paused, the confirmation needs the registry and the third server. With the registry down too, reads wait.
+The first version timed a hedge by the latency of the member that was asked first. A sample of a paused member then raised that latency threefold each time, and with it the next sample's wait.
+The delay now follows the member that would be asked second, which also keeps equally slow hard disks from getting every read twice.
+
+The simulation and the independent check send half of their reads to a random member.
