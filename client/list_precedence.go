@@ -17,7 +17,7 @@ func (c *Client) selectEntry(ctx context.Context, entries []*record.Entry) (*rec
 	selected := &record.Entry{Record: record.Record{Kind: record.KindObject, Name: entries[0].Name}}
 	reader, err := c.OpenObject(ctx, selected.Name)
 	if err == nil {
-		selected.Attributes = reader.manifest.Summary.Append(nil)
+		selected.Attributes = reader.manifest.Append(nil)
 	} else if _, isNewer := errors.AsType[newerManifestError](err); !isNewer && !errors.Is(err, ErrDataLost) {
 		return nil, err
 	}
