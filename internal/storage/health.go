@@ -1,10 +1,6 @@
 package storage
 
 import (
-	"slices"
-
-	"github.com/rivenmoor/chainstore/internal/storage/disk"
-	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -54,25 +50,22 @@ func (h *Health) CanTakeArchived(packBytes, missingBytes uint64) bool {
 
 // Health does no I/O.
 func (s *Store) Health() Health {
-	// The mutex keeps HasAllDisks and RemovedExtentCount constant while the catalog is queried.
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	disks := s.disks.Health()
+	state := s.extents.Health()
+	space := s.archiver.MeasureSpace(state.IsFull)
 	health := Health{
-		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks, LacksLogDisk: disks.LacksLogDisk,
-		HasForwardSpace: s.disks.HasForwardSpace(), IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.writer.ReusedSegmentCount(),
-		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
-		PathsWithoutInodes: disks.PathsWithoutInodes,
+		Disks: state.Disks, PathsWithoutInodes: state.PathsWithoutInodes, LacksLogDisk: state.LacksLogDisk, IsExhausted: state.IsExhausted,
+		HasAllDisks: state.HasAllDisks, IsCatalogReady: state.IsCatalogReady, HasUninstalledPack: state.HasUninstalledPack, RemovedExtentCount: state.RemovedExtentCount,
+		IsFull: space.IsFull, IngestLimit: space.IngestLimit, ArchiveJobCount: space.JobCount, ArchivedBytes: s.archiver.ArchivedBytes(),
+		HasForwardSpace: s.disks.HasForwardSpace(), ReusedSegmentCount: s.writer.ReusedSegmentCount(), ChecksumErrors: s.checksumErrors.Load(),
+		hasArchive: s.disks.HasArchive(), archiveHeadroomBytes: s.disks.MeasureArchiveHeadroom(),
 	}
-	s.receivedPacks = slices.DeleteFunc(s.receivedPacks, func(file segment.Segment) bool {
-		return file.Disk.IsLost() || s.ensureTable(file.Log).Indexed.Contains(file.PackID().Range)
-	})
-	health.HasUninstalledPack = len(s.receivedPacks) > 0
-	health.hasArchive, health.archiveHeadroomBytes = s.disks.HasArchive(), s.disks.MeasureArchiveHeadroom()
 	health.logHeadroomBytes, _ = s.disks.MeasureLogSpace()
-	s.applyArchiveSpace(&health)
 	return health
 }
+
+// UnarchivedBytes returns the committed bytes that wait for a pack. It does no I/O, and
+// returns nil if the store does not archive.
+func (s *Store) UnarchivedBytes() *uint64 { return s.archiver.UnarchivedBytes() }
 
 // Probe writes and syncs a small file on a disk that new segments would use. It
 // succeeds on a full disk, as long as that can store a projection.
@@ -84,32 +77,3 @@ func (s *Store) StartProbes() { s.disks.StartProbes() }
 // DeclareDisksLost stops using the disks with these IDs permanently. Their extents are
 // Damaged until they are restored. Unknown IDs are ignored.
 func (s *Store) DeclareDisksLost(ids []string) error { return s.disks.DeclareLost(ids) }
-
-// applyDiskChange follows a change of d.IsUsable. It needs the mutex.
-func (s *Store) applyDiskChange(d *disk.Disk) {
-	for _, table := range s.logs {
-		table.noteRegression()
-	}
-	if d.IsUsable() {
-		s.renewExtents(d)
-	} else {
-		s.writer.CloseSegments(func(g segment.Segment) bool { return g.Disk == d })
-		s.catalog.FailOnDisk(d)
-	}
-}
-
-// renewExtents treats the files of a disk that has returned as replaced, because a verification
-// in progress has passed over them while they were unreadable. It needs the mutex.
-func (s *Store) renewExtents(d *disk.Disk) {
-	s.restoreCount++
-	for _, table := range s.logs {
-		for _, e := range table.extents {
-			if e.segment.Disk == d {
-				e.restoreNumber = s.restoreCount
-				if e.stampState == stampDue {
-					e.stampState = stampRecorded
-				}
-			}
-		}
-	}
-}

@@ -4,10 +4,8 @@ package storage
 // not, or of which the store has a log. It does not block.
 func (s *Store) HighestStoredEpoch() uint64 {
 	highest := s.HighestListedEpoch()
-	s.withMutex(func() {
-		for log := range s.logs {
-			highest = max(highest, log.Number)
-		}
-	})
+	for _, log := range s.extents.ListLogs() {
+		highest = max(highest, log.Number)
+	}
 	return highest
 }

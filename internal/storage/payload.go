@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/content"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -39,7 +40,7 @@ func (s *Store) ReadPayloads(requester diskqueue.Requester, reads []PayloadRead,
 
 // payloadGroup is a sequence of reads in one extent, from firstIndex on, that its reader has started.
 type payloadGroup struct {
-	view       extentView
+	view       extent.View
 	firstIndex int
 	reads      []PayloadRead
 	finish     func(index int) error
@@ -51,7 +52,7 @@ func (s *Store) startPayloadReads(requester diskqueue.Requester, reads []Payload
 	var distinct []*payloadGroup
 	for start := 0; start < len(reads); {
 		first := &reads[start].Entry.Location
-		view, err := s.viewExtent(first.Log, first.Batch.Start)
+		view, err := s.extents.Find(first.Log, first.Batch.Start)
 		end := start + 1
 		for end < len(reads) && reads[end].Entry.Location.Log == first.Log && view.Overlaps(reads[end].Entry.Location.Batch) {
 			end++
@@ -69,7 +70,7 @@ func (s *Store) startPayloadReads(requester diskqueue.Requester, reads []Payload
 	// The extents may be on different disks.
 	platform.RunParallel(s.runtime, len(distinct), payloadConcurrency, func(index int) {
 		group := distinct[index]
-		group.finish = s.newReader(group.view).StartPayloadReads(group.reads)
+		group.finish = s.extents.NewReader(group.view).StartPayloadReads(group.reads)
 	})
 	return groups
 }
@@ -81,7 +82,7 @@ func (s *Store) finishPayloadRead(requester diskqueue.Requester, group *payloadG
 	}
 	err := group.finish(index - group.firstIndex)
 	location := &read.Entry.Location
-	if current, _ := s.viewExtent(location.Log, location.Batch.Start); current.Segment != group.view.Segment {
+	if current, _ := s.extents.Find(location.Log, location.Batch.Start); current.Segment != group.view.Segment {
 		return s.readPayload(requester, read)
 	}
 	return wrapPayloadError(read, err)
@@ -89,7 +90,7 @@ func (s *Store) finishPayloadRead(requester diskqueue.Requester, group *payloadG
 
 func (s *Store) readPayload(requester diskqueue.Requester, read PayloadRead) error {
 	location := &read.Entry.Location
-	_, err := s.readExtent(requester, location.Log, location.Batch.Start, func(view extentView) error { return s.newReader(view).ReadPayload(read) })
+	_, err := s.extents.Read(requester, location.Log, location.Batch.Start, func(view extent.View) error { return s.extents.NewReader(view).ReadPayload(read) })
 	return wrapPayloadError(read, err)
 }
 

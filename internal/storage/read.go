@@ -14,14 +14,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
-
-// transferBytes bounds one raw read, one fetch and one step of verification.
-const transferBytes = 16 << 20
 
 // Lookup answers query from everything that is Indexed at the time of the call, or
 // fails. A record is visible if its batch ends at or below visibleLength of its log,
@@ -33,23 +31,16 @@ func (s *Store) Lookup(requester diskqueue.Requester, query protocol.Query, visi
 	for {
 		var restoreCount uint64
 		entries, err := s.lookUpOnce(requester, query, visibleLength, &restoreCount)
-		if err == nil || diskqueue.IsRefusal(err) || !s.hasReplacedExtents(restoreCount) {
+		if err == nil || diskqueue.IsRefusal(err) || !s.extents.HasReplacedExtents(restoreCount) {
 			return entries, err
 		}
 	}
 }
 
-// lookUpOnce sets restoreCount to Store.restoreCount as it was before the search.
+// lookUpOnce sets restoreCount to extent.Table.RestoreCount as it was before the search.
 func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, visibleLength func(cluster.EpochID) uint64, restoreCount *uint64) ([]record.Entry, error) {
-	// An index leaves builders only after the catalog has it, so the order of these
-	// two steps can find a record twice but cannot miss one.
-	var builders []*index.Builder
-	var handle *catalog.Handle
-	s.withMutex(func() {
-		builders = s.builders
-		handle = s.catalog.AcquireReady()
-		*restoreCount = s.restoreCount
-	})
+	builders, handle, initialCount := s.extents.BeginLookup()
+	*restoreCount = initialCount
 	if handle != nil {
 		defer handle.Release()
 	}
@@ -126,8 +117,8 @@ func (s *Store) readRun(requester diskqueue.Requester, run index.Run) ([]byte, e
 
 // readIndexedRun fills data with a verified run of an index file.
 func (s *Store) readIndexedRun(requester diskqueue.Requester, run index.Run, data []byte) error {
-	view, err := s.readExtent(requester, run.Log, run.ExtentStart, func(view extentView) error {
-		if view.isPack {
+	view, err := s.extents.Read(requester, run.Log, run.ExtentStart, func(view extent.View) error {
+		if view.IsPack {
 			return errRunMoved
 		}
 		return s.files.ReadAt(requester, segment.FileKey{Segment: view.Segment, Index: view.Range}, data, run.Offset)
@@ -135,39 +126,19 @@ func (s *Store) readIndexedRun(requester diskqueue.Requester, run index.Run, dat
 	if err == nil && checksum.Compute(data) != run.Checksum {
 		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.Segment.IndexPath(view.Range))
 	}
-	if isDamage(err) && view.extent != nil && !view.isPack {
-		s.suspectIndex(view)
+	if disk.IsDamage(err) && view.Extent != nil && !view.IsPack {
+		s.extents.SuspectIndex(view)
 	}
 	return err
 }
 
-// readExtent calls read for the extent at offset, and again if it failed because
-// Restore or the archiver replaced the segment meanwhile.
-func (s *Store) readExtent(requester diskqueue.Requester, log cluster.EpochID, offset uint64, read func(extentView) error) (extentView, error) {
-	view, err := s.viewExtent(log, offset)
-	for err == nil {
-		if !view.IsReadable {
-			return view, view.NewUnreadableError()
-		}
-		view.Requester = requester
-		if err = read(view); err == nil {
-			break
-		}
-		if current, _ := s.viewExtent(log, offset); current.extent != nil && current.Segment != view.Segment {
-			view = current
-			err = nil
-		}
-	}
-	return view, err
-}
-
 // ReadAt reads unverified bytes of one batch through the page cache, for a peer that asks by log offset.
 func (s *Store) ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error {
-	_, err := s.readExtent(requester, log, position, func(view extentView) error {
-		if view.isPack {
-			return s.readStoredLog(requester, view.Segment, destination, position)
+	_, err := s.extents.Read(requester, log, position, func(view extent.View) error {
+		if view.IsPack {
+			return s.packs.ReadLog(requester, view.Segment, destination, position)
 		}
-		return s.newReader(view).ReadCached(destination, position)
+		return s.extents.NewReader(view).ReadCached(destination, position)
 	})
 	if err != nil {
 		return fmt.Errorf("read %d bytes at offset %d of log %v: %w", len(destination), position, log, err)
@@ -179,7 +150,7 @@ func (s *Store) ReadAt(requester diskqueue.Requester, log cluster.EpochID, posit
 // r.Start up to the last Indexed byte, with zeros for gaps and for what is unreadable.
 // It fails only if r is not aligned, nothing in that range is Indexed, or the process lacks resources.
 func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
-	stored := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+transferBytes)}})
+	stored := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+extent.TransferBytes)}})
 	end := r.Start
 	if len(stored) > 0 {
 		end = stored[len(stored)-1].End
@@ -189,15 +160,15 @@ func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.R
 	}
 	result := buffer.Get(int(end - r.Start))
 	for offset := r.Start; offset < end; {
-		view, err := s.readExtent(diskqueue.Requester{Class: class}, log, offset, func(view extentView) error {
+		view, err := s.extents.Read(diskqueue.Requester{Class: class}, log, offset, func(view extent.View) error {
 			part := result.Bytes[offset-r.Start : min(end, view.End)-r.Start]
-			if view.isPack && class == diskqueue.Repair && s.files.ReadPackedLog(view.Requester, view.Segment, part, offset) == nil {
+			if view.IsPack && class == diskqueue.Repair && s.files.ReadPackedLog(view.Requester, view.Segment, part, offset) == nil {
 				return nil
 			}
-			return s.newReader(view).ReadDevice(part, offset)
+			return s.extents.NewReader(view).ReadDevice(part, offset)
 		})
 		switch {
-		case view.extent == nil:
+		case view.Extent == nil:
 			view.End = offset + batch.Alignment
 			clear(result.Bytes[offset-r.Start : view.End-r.Start])
 		case !view.IsReadable:
@@ -214,13 +185,13 @@ func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.R
 }
 
 // markRawReadFailure marks the damage that err, the result of reading a part of view, shows.
-func (s *Store) markRawReadFailure(view extentView, err error) {
+func (s *Store) markRawReadFailure(view extent.View, err error) {
 	if disk.IsAbsent(err) && !view.Segment.IsPack() {
 		if storedEnd, _, err := view.Segment.MeasureStoredEnd(view.Requester.Class); err == nil && storedEnd < view.End {
-			s.markTruncated(view, storedEnd)
+			s.extents.MarkTruncated(view, storedEnd)
 			return
 		}
 	}
 	// The batch boundaries are unknown here. Restore fetches only what is invalid.
-	s.markDamaged(view, view.Range)
+	s.extents.MarkDamaged(view, view.Range)
 }

@@ -6,13 +6,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
-	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -24,7 +23,7 @@ import (
 // failed write can leave their size only in the page cache, and trims and scans them with direct reads.
 // Below a recorded watermark or a final length, it adopts a batch with a bad payload as damaged.
 func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
-	handle, err := s.catalog.Load(s.loadExtents)
+	handle, err := s.catalog.Load(s.extents.Load)
 	if err == nil && handle.IsOnArchiveDisk() {
 		s.loadRetainedNames()
 		// After a failure the catalog stays in use, and the next start tries again.
@@ -37,24 +36,30 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 			s.logger.Warn("rebuilding the catalog", "error", err)
 		}
 		// An empty catalog covers nothing, so every log is examined.
-		s.withMutex(func() { clear(s.logs) })
+		s.extents.Clear()
 		handle = s.catalog.Create()
 	}
 	s.finalLengths = maps.Clone(finalLengths)
 	s.loadRetainedNames()
 	s.recoverAllDisks(handle)
-	s.withMutex(func() {
-		s.isRecovered = true
-		s.tasks.Start(s.runReclamation)
-		for _, d := range s.disks.ListUnread() {
-			s.startRereading(d)
-		}
-		for _, d := range s.disks.ListUsable() {
-			s.startFileCheck(d)
-		}
-		s.disks.WatchMissing()
-		s.catalog.FinishRecovery(handle)
-	})
+	s.markRecovered()
+	for _, d := range s.disks.ListUsable() {
+		s.startFileCheck(d)
+	}
+	s.disks.WatchMissing()
+	// Nothing counts as a copy before this step, so the file checks precede it.
+	s.catalog.FinishRecovery(handle)
+}
+
+// markRecovered starts the background work that recovery has deferred. The mutex keeps a disk from becoming unread meanwhile.
+func (s *Store) markRecovered() {
+	s.extentMutex.Lock()
+	defer s.extentMutex.Unlock()
+	s.isRecovered.Store(true)
+	s.reclaimer.Start()
+	for _, d := range s.disks.ListUnread() {
+		s.startRereading(d)
+	}
 }
 
 // SetImitationSource tells scans in which logs a payload may be a valid batch for its position. It must precede Recover.
@@ -68,9 +73,9 @@ func (s *Store) recoverAllDisks(handle *catalog.Handle) {
 }
 
 // startRereading examines an unread disk in the background. Before the end of Recover, which
-// calls it again, it does nothing. It needs the mutex.
+// calls it again, it does nothing. It needs extentMutex.
 func (s *Store) startRereading(d *disk.Disk) {
-	if s.isRecovered {
+	if s.isRecovered.Load() {
 		s.tasks.Start(func() { s.tasks.RetryUntilStopped("disk is still unreadable", func() error { return s.rereadDisk(d) }) })
 	}
 }
@@ -89,7 +94,7 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 		}
 		s.recoverDisks(handle, []*disk.Disk{d}, completeLengths)
 		// It may have been unmounted, and have returned with other content.
-		s.withMutex(func() { s.startFileCheck(d) })
+		s.startFileCheck(d)
 	})
 }
 
@@ -97,10 +102,10 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 // Health reports a disk that was not read. It does nothing during a catalog rebuild, which ends with the same step.
 func (s *Store) AdoptFiles(finalLengths map[cluster.EpochID]uint64) {
 	// Recovery takes no turns at the disks, so concurrent callers share one pass that starts after their calls.
-	passCount := s.fileCheck.adoptionCount.Load()
-	s.fileCheck.adoptionLock.Acquire(s.runtime)
-	defer s.fileCheck.adoptionLock.Release()
-	if !s.fileCheck.adoptionCount.CompareAndSwap(passCount, passCount+1) {
+	passCount := s.adoptionCount.Load()
+	s.adoptionLock.Acquire(s.runtime)
+	defer s.adoptionLock.Release()
+	if !s.adoptionCount.CompareAndSwap(passCount, passCount+1) {
 		return
 	}
 	handle := s.catalog.AcquireReady()
@@ -124,11 +129,9 @@ func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, complet
 func (s *Store) recoverLogs(handle *catalog.Handle, disks []*disk.Disk, completeLengths map[cluster.EpochID]uint64) {
 	s.marks.Load(disks)
 	directories := map[cluster.EpochID][]*disk.Disk{}
-	s.withMutex(func() {
-		for log := range s.logs {
-			directories[log] = nil
-		}
-	})
+	for _, log := range s.extents.ListLogs() {
+		directories[log] = nil
+	}
 	for _, d := range disks {
 		for _, log := range segment.ListLogs(d) {
 			directories[log] = append(directories[log], d)
@@ -136,10 +139,10 @@ func (s *Store) recoverLogs(handle *catalog.Handle, disks []*disk.Disk, complete
 	}
 	var incomplete []cluster.EpochID
 	listings := map[cluster.EpochID][]*segment.Files{}
-	for _, log := range slices.SortedFunc(maps.Keys(directories), compareLogs) {
+	for _, log := range slices.SortedFunc(maps.Keys(directories), extent.CompareLogs) {
 		if length, isFinal := completeLengths[log]; !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
 			incomplete = append(incomplete, log)
-			listings[log] = segment.List(log, directories[log], !s.isRecovered)
+			listings[log] = segment.List(log, directories[log], !s.isRecovered.Load())
 		}
 	}
 	// A pack was verified before it got its name, and takes precedence over the segments that it replaces.
@@ -188,23 +191,15 @@ func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
 	if _, err := file.MeasureForRecovery(true); err != nil {
 		return
 	}
-	summary, damaged, err := readSummary(extentView{Slice: segment.Slice{Range: file.PackID().Range, Segment: file, IsReadable: true}, isPack: true})
+	summary, damaged, err := extent.ReadSummary(extent.View{Slice: segment.Slice{Range: file.PackID().Range, Segment: file, IsReadable: true}, IsPack: true})
 	if err != nil {
-		s.reportIndexDamage("indexing a pack whose summary is damaged", file.Path(), err)
+		s.extents.ReportIndexDamage("indexing a pack whose summary is damaged", file.Path(), err)
 		return
 	}
-	table := s.lockLog(file.Log)
-	defer table.writeLock.Release()
-	e := newPackExtent(file)
-	// Scanning the packs would make a catalog rebuild read the whole archive.
-	e.damaged, e.isPartial, e.stampState = damaged, summary.IsPartial, stampAssumed
-	if s.isUnindexed(e) {
-		s.adoptExtent(handle, e, summary)
+	defer s.extents.LockLog(file.Log).Release()
+	if s.extents.IsUnindexed(file.Log, file.PackID().Range) {
+		s.adoptExtent(handle, extent.NewRecoveredPack(file, damaged, summary))
 	}
-}
-
-func (s *Store) isUnindexed(e *extent) bool {
-	return s.State(e.segment.Log).Indexed.Gaps(e.Range).Length() == e.Length()
 }
 
 // recoverLog adopts the index files that the catalog lacks, and scans the bytes that no index covers.
@@ -217,13 +212,12 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 	if len(segments) == 0 {
 		return
 	}
-	table := s.lockLog(log)
-	defer table.writeLock.Release()
+	defer s.extents.LockLog(log).Release()
 	var stored []segment.Slice
 	for _, files := range segments {
 		end, _ := files.MeasureForRecovery(true)
 		if !files.IsPack() {
-			files.Disk.CheckRecoveryError(s.trimUnlessOpen(files.Segment))
+			files.Disk.CheckRecoveryError(s.extents.TrimUnlessOpen(files.Segment))
 			trimmedEnd, err := files.MeasureForRecovery(false)
 			if err == nil {
 				end = min(end, trimmedEnd)
@@ -231,7 +225,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		}
 		r := rangeset.Range{Start: files.Start, End: end - end%batch.Alignment}
 		for _, indexed := range files.Indexes {
-			s.adoptIndex(handle, &extent{Range: indexed, segment: files.Segment}, end)
+			s.adoptIndex(handle, segment.Slice{Range: indexed, Segment: files.Segment, IsReadable: true}, end)
 		}
 		stored = append(stored, segment.Slice{Range: r, Segment: files.Segment, IsReadable: true})
 	}
@@ -241,14 +235,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 // measureSegments returns the log offset at which each file of log on disks ends, or math.MaxUint64 if that is unknown.
 // It marks the extents as Damaged whose file is absent or too short. segments are the listed files.
 func (s *Store) measureSegments(log cluster.EpochID, disks []*disk.Disk, segments []*segment.Files) (ends map[segment.Segment]uint64) {
-	var closed []extentView
-	s.withMutex(func() {
-		for _, e := range s.ensureTable(log).extents {
-			if !e.isOpen && slices.Contains(disks, e.segment.Disk) {
-				closed = append(closed, s.newView(e))
-			}
-		}
-	})
+	closed := s.extents.ListClosed(log, disks)
 	ends = map[segment.Segment]uint64{}
 	measure := func(g segment.Segment) uint64 {
 		if _, isMeasured := ends[g]; !isMeasured {
@@ -269,9 +256,9 @@ func (s *Store) measureSegments(log cluster.EpochID, disks []*disk.Disk, segment
 	}
 	for _, view := range closed {
 		end := measure(view.Segment)
-		s.recordFileEnd(view, end)
+		s.extents.RecordFileEnd(view, end)
 		if end < view.End {
-			s.markTruncated(view, end)
+			s.extents.MarkTruncated(view, end)
 		}
 	}
 	return ends
@@ -282,50 +269,43 @@ func (s *Store) mayFillGap(files *segment.Files, end uint64) bool {
 	for _, indexed := range files.Indexes {
 		end = max(end, indexed.End)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return !s.writer.IsOpen(files.Segment) && s.logs[files.Log].Indexed.ContiguousEnd(files.Start) < end
+	return s.extents.MayFillGap(files.Segment, end)
 }
 
-// adoptIndex adds e if its index file is valid and none of its range is Indexed. Its
+// adoptIndex adds an extent for indexed if its index file is valid and none of its range is Indexed. Its
 // segment ends at log offset storedEnd.
-func (s *Store) adoptIndex(handle *catalog.Handle, e *extent, storedEnd uint64) {
-	view := extentView{Slice: segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: true}, extent: e}
-	if !s.isUnindexed(e) {
+func (s *Store) adoptIndex(handle *catalog.Handle, indexed segment.Slice, storedEnd uint64) {
+	if !s.extents.IsUnindexed(indexed.Segment.Log, indexed.Range) {
 		return
 	}
-	_, summary, err := readIndex(view.Slice)
+	_, summary, err := extent.ReadIndex(indexed)
 	if err != nil {
-		s.reportIndexDamage("rebuilding a damaged index", e.segment.IndexPath(e.Range), err)
+		s.extents.ReportIndexDamage("rebuilding a damaged index", indexed.Segment.IndexPath(indexed.Range), err)
 		return
 	}
-	if s.adoptExtent(handle, e, summary) && storedEnd < e.End {
-		s.markTruncated(view, storedEnd)
+	e := extent.NewRecoveredSegment(indexed.Segment, summary)
+	if s.adoptExtent(handle, e) && storedEnd < indexed.End {
+		s.extents.MarkTruncated(extent.View{Slice: indexed, Extent: e.Extent}, storedEnd)
 	}
 }
 
-// adoptExtent adds e, none of whose range is Indexed, and its rows. The caller has locked its log.
-func (s *Store) adoptExtent(handle *catalog.Handle, e *extent, summary *index.Summary) (isAdopted bool) {
-	err := s.insertExtentRows(handle, e, summary)
-	if filesystem.IsNoSpace(err) && handle.IsLoaded || filesystem.IsResourceShortage(err) {
-		// Another catalog would fail in the same way. The scan that follows indexes e in RAM.
+// adoptExtent adds e, none of whose range is Indexed, and its rows. The caller has locked
+// its log. If it fails, the scan that follows adopts the batches.
+func (s *Store) adoptExtent(handle *catalog.Handle, e extent.Summarized) (isAdopted bool) {
+	d := e.Slice().Segment.Disk
+	if !s.extents.PrepareAdoption(handle, e) {
 		return false
 	}
-	s.withMutex(func() {
-		if err != nil {
-			handle.Fail(err)
-		}
-		// A rebuild that has started would miss e. The scan that follows adopts its batches.
-		isAdopted = !handle.IsFailed() || !s.isRecovered
-		if isAdopted {
-			s.insertExtent(e, summary.Watermark)
-		}
-		// Its batches were not read. Recover ends with a check of all files.
-		if isAdopted && s.isRecovered {
-			check := s.ensureDiskCheck(e.segment.Disk)
-			check.pending = append(check.pending, e)
-		}
-	})
+	// The mutex keeps ListUnreliable from seeing e before its check is pending.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRecovered := s.isRecovered.Load()
+	isAdopted = s.extents.Adopt(handle, e, isRecovered)
+	// Its batches were not read. Recover ends with a check of all files.
+	if isAdopted && isRecovered {
+		check := s.ensureDiskCheck(d)
+		check.pending = append(check.pending, e.Extent)
+	}
 	return isAdopted
 }
 
@@ -354,13 +334,13 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
 
 // adoptSpans scans view, and adds an extent for each sequence of accepted batches.
 func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) bool) {
-	s.waitForIndexing()
+	s.extents.WaitForIndexing()
 	scanner := segment.NewScanner(view)
 	defer scanner.Close()
-	var extents []*extent
+	var extents []*extent.Extent
 	var watermark uint64
 	var ambiguous rangeset.Set
-	filter := s.newImitationFilter(view.Segment.Log)
+	filter := s.extents.NewImitationFilter(view.Segment.Log)
 	for found := range scanner.ScanRange(view.Range) {
 		isAmbiguous := filter.IsAmbiguous(found.Start)
 		filter.Advance(found.Range, found.Batch != nil, found.IsIntact)
@@ -376,27 +356,13 @@ func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) boo
 			continue
 		}
 		if len(extents) == 0 || extents[len(extents)-1].End != found.Start {
-			extents = append(extents, &extent{Range: found.Range, segment: view.Segment, builder: index.NewBuilder(view.Segment.Log, found.Start), stampState: stampDue})
+			extents = append(extents, extent.NewScanned(view.Segment, found.Start))
 		}
-		e := extents[len(extents)-1]
-		e.End = found.End
-		e.builder.Add(found.Batch)
+		extents[len(extents)-1].AddSpan(found)
 		if !found.IsIntact {
 			s.checksumErrors.Add(1)
-			e.damaged = e.damaged.Add(found.Range)
 		}
 	}
 	view.Segment.Disk.CheckRecoveryError(scanner.Err)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	table := s.logs[view.Segment.Log]
-	table.RecordedWatermark = max(table.RecordedWatermark, watermark)
-	if len(ambiguous) > 0 {
-		table.Ambiguous = table.Ambiguous.Union(ambiguous)
-	}
-	for _, e := range extents {
-		s.insertExtent(e, watermark)
-		s.builders = append(slices.Clip(s.builders), e.builder)
-		s.scheduleMaintenance(e)
-	}
+	s.extents.InsertScanned(view.Segment.Log, extents, watermark, ambiguous)
 }

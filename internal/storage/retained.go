@@ -11,7 +11,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/task"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -69,7 +71,7 @@ func (s *Store) saveRetainedNames(changed retainedLogs) error {
 	maps.Copy(logs, changed)
 	maps.DeleteFunc(logs, func(_ cluster.EpochID, names *index.RetainedNames) bool { return names == nil })
 	var stored []retainedLog
-	for _, log := range slices.SortedFunc(maps.Keys(logs), compareLogs) {
+	for _, log := range slices.SortedFunc(maps.Keys(logs), extent.CompareLogs) {
 		stored = append(stored, retainedLog{log, logs[log].List()})
 	}
 	encoded, err := json.Marshal(stored)
@@ -136,17 +138,13 @@ func (s *Store) collectDroppedNames(handle *catalog.Handle) (map[cluster.EpochID
 	}
 	// reproducedKeys has an element for each extent whose file may not yield all its rows.
 	reproducedKeys := map[extentID]map[string]bool{}
-	findDisk := func(e *extent) (d *disk.Disk) {
-		s.withMutex(func() { d = e.segment.Disk })
-		return d
-	}
-	if err := runPerDisk(s, s.listCatalogedExtents(), findDisk, func(e *extent) error {
+	findDisk := func(e *extent.Extent) *disk.Disk { return s.extents.View(e).Segment.Disk }
+	if err := runPerDisk(s, s.extents.ListCataloged(), findDisk, func(e *extent.Extent) error {
 		if s.tasks.IsStopped() {
-			return errClosed
+			return task.ErrStopped
 		}
-		var view extentView
-		s.withMutex(func() { view = s.newView(e) })
-		summary, _, err := readSummary(view)
+		view := s.extents.View(e)
+		summary, _, err := extent.ReadSummary(view)
 		if err == nil && !summary.IsPartial {
 			return nil
 		}
@@ -207,5 +205,5 @@ func (s *Store) UpdateRetainedNames(log cluster.EpochID, added []protocol.Retain
 
 // ListRetainedLogs returns the logs that have retained names. It does no I/O.
 func (s *Store) ListRetainedLogs() []cluster.EpochID {
-	return slices.SortedFunc(maps.Keys(s.getRetainedLogs()), compareLogs)
+	return slices.SortedFunc(maps.Keys(s.getRetainedLogs()), extent.CompareLogs)
 }

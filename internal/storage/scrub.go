@@ -1,12 +1,11 @@
 package storage
 
 import (
-	"slices"
-
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -47,22 +46,16 @@ type ScrubResult struct {
 
 // Scrub reads about request.StepBytes from the device, and marks what is invalid as Damaged.
 func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
-	var view extentView
-	s.withMutex(func() {
-		extents := s.logs[request.Log].listExtentsFrom(request.Cursor.Offset)
-		if position := slices.IndexFunc(extents, func(e *extent) bool { return e.segment.Disk.ID == request.DiskID }); position >= 0 {
-			view = s.newView(extents[position])
-		}
-	})
+	view := s.extents.FindNext(request.Log, request.Cursor.Offset, func(d *disk.Disk) bool { return d.ID == request.DiskID })
 	start := max(request.Cursor.Offset, view.Start)
-	if view.extent == nil || start >= request.Length {
+	if view.Extent == nil || start >= request.Length {
 		return ScrubResult{}, nil
 	}
 	view.Requester.Class = diskqueue.Scrub
-	if view.isPack {
+	if view.IsPack {
 		return s.scrubPack(view, request)
 	}
-	next, err := s.verifyExtent(view, rangeset.Range{Start: start, End: min(start+request.StepBytes, request.Length)})
+	next, err := s.extents.Verify(view, rangeset.Range{Start: start, End: min(start+request.StepBytes, request.Length)})
 	if err != nil {
 		return ScrubResult{}, err
 	}
@@ -77,14 +70,14 @@ func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
 
 // scrubPack reads a part of the file. It counts the same share of the log range as checked, and
 // the batches that depend on an invalid block as damaged.
-func (s *Store) scrubPack(view extentView, request ScrubRequest) (result ScrubResult, err error) {
+func (s *Store) scrubPack(view extent.View, request ScrubRequest) (result ScrubResult, err error) {
 	result.Next.LogPosition = protocol.LogPosition{Epoch: request.Log.Number, Offset: view.Start}
 	var start uint64
 	if request.Cursor.Offset == view.Start {
 		start = request.Cursor.PackOffset
 	}
 	end := start + request.StepBytes/pack.BlockBytes*pack.BlockBytes
-	fileBytes, damaged, err := s.verifyPackStep(view, rangeset.Range{Start: start, End: end})
+	fileBytes, damaged, err := s.extents.VerifyPackStep(view, rangeset.Range{Start: start, End: end})
 	if err != nil {
 		return ScrubResult{}, err
 	}
@@ -94,47 +87,11 @@ func (s *Store) scrubPack(view extentView, request ScrubRequest) (result ScrubRe
 	if end >= fileBytes || damaged.Contains(view.Range) {
 		end = fileBytes
 		result.Next.Offset = view.End
-		s.markAttemptUnverified(view)
+		s.MarkAttemptUnverified(view)
 	} else {
 		result.Next.PackOffset = end
 	}
 	result.CheckedBytes = scaleOffset(end) - scaleOffset(start)
 	result.DamagedBytes = damaged.Length()
 	return result, nil
-}
-
-// markAttemptUnverified makes the next Restore of view's pack read all of its Damaged batches. The only
-// intact local copy of some is in the segment of an incomplete restore, which is no extent.
-func (s *Store) markAttemptUnverified(view extentView) {
-	if !view.hasIncompleteAttempt {
-		return
-	}
-	e := view.extent
-	if _, isCurrent := s.lockExtent(e); !isCurrent {
-		return
-	}
-	defer s.unlockExtent(e)
-	if e.latestAttempt != nil {
-		e.latestAttempt.unverified = rangeset.Set{e.Range}
-	}
-}
-
-// verifyPackStep is verifyPack for the part of blocks that is in the file. If the header is unreadable,
-// fileBytes is blocks.End, so that the step is the last one.
-func (s *Store) verifyPackStep(view extentView, blocks rangeset.Range) (fileBytes uint64, damaged rangeset.Set, err error) {
-	// Reading the header for each step would cost a third seek.
-	s.withMutex(func() { fileBytes = view.extent.packFileBytes })
-	selectStored := func(pack.Reader) (rangeset.Set, error) {
-		return rangeset.Set{}.Add(blocks.Intersect(selectWholeFile(fileBytes))), nil
-	}
-	if fileBytes > 0 && s.areBlocksValid(view, selectStored) {
-		return fileBytes, nil, nil
-	}
-	fileBytes = blocks.End
-	damaged, err = s.verifyPack(view, func(sizeBytes uint64) rangeset.Range {
-		fileBytes = sizeBytes
-		s.withMutex(func() { view.extent.packFileBytes = sizeBytes })
-		return blocks.Intersect(selectWholeFile(fileBytes))
-	})
-	return fileBytes, damaged, err
 }

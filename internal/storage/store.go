@@ -1,36 +1,34 @@
 // Package storage keeps one server's logs, indexes and projections on its disks.
 // docs/disk-format.md specifies the files and the order in which they are written.
 //
-// A segment is an append-only file of consecutive batches. An extent is a contiguous
-// range of one segment, normally all of it, and is the unit of indexing and repair.
-// Its index is in RAM until it is closed, and then in an index file and the catalog.
-// Both depend only on the log's bytes, so replacing a segment changes only the
-// extent's own catalog row. On a server with archive disks, the archiver later replaces the
-// extents of each committed window by one extent that is a pack, and is its own index.
+// A segment is an append-only file of consecutive batches. On a server with archive disks, the archiver later
+// replaces the segments of each committed window by a pack, which is its own index. An extent is the range of a log
+// that one such file stores. An operator can replace files, so nothing that an earlier process recorded about one is taken on trust.
 //
-// An operator can replace files, so nothing that an earlier process recorded about one is taken on trust: see stamp.go and remove.go.
+// This package connects the parts, and itself recovers, scrubs and reads. Each part imports only those below it:
 //
-// This package owns the extents: it indexes, recovers and restores them, and reads
-// them through content.Reader. The packages logwriter, disk, metadata and catalog own the other state.
+//	archive               decides which packs to write, and when
+//	restore               gives extents new bytes or new files
+//	reclaim               deletes the files that no extent uses
+//	extent                the table of extents, and their rows in the catalog
+//	logwriter, packfile   write segments and packs
+//	catalog, metadata     the database of indexes, and the projections
+//	disk                  the disks' identities, health and space
 //
 // # Lock order
 //
-// A task acquires these in the order given, after retainedState.lock. The first four may be held during I/O, and so may
-// an entry of Store.trimming, which follows the second.
+// A task acquires these in the order given. The first five may be held during I/O.
 //
-//  1. The lock of an extent (lockExtent), or that of metadata.Files.
-//  2. logTable.writeLock.
-//  3. The lock of the identity files, or of one disk's probe file.
-//  4. The lock of one disk's reserve files.
-//  5. Store.mutex.
-//  6. The mutex of catalog.Manager, or of logwriter.Writer.
-//  7. The mutex of disk.Set.
-//  8. The mutex of task.Group, of a cache or of an index.Builder.
-//
-// A disk becomes usable, unusable, unread or read only with Store.mutex held, so its holder
-// sees the disks and the extents agree. The catalog can fail at any time, but its rebuild
-// lists the extents under Store.mutex afterwards. It therefore includes every change that was
-// made in the same critical section as a check that the catalog had not failed.
+//  1. Store.adoptionLock, and then retainedState.lock.
+//  2. The lock of an extent, or that of metadata.Files.
+//  3. The lock of a log, and then an entry of the table's segments that are being trimmed.
+//  4. The lock of the identity files, or of one disk's probe file.
+//  5. The lock of one disk's reserve files.
+//  6. Store.mutex, or the mutex of restore.Service.
+//  7. The mutex of extent.Table, which is also that of disk.Owner and logwriter.Owner.
+//  8. The mutex of archive.Archiver, catalog.Manager or logwriter.Writer.
+//  9. The mutex of disk.Set or of reclaim.Reclaimer.
+//  10. The mutex of task.Group, of a cache or of an index.Builder.
 package storage
 
 import (
@@ -39,21 +37,28 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/archive"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
 	"github.com/rivenmoor/chainstore/internal/storage/mark"
 	"github.com/rivenmoor/chainstore/internal/storage/metadata"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/storage/packfile"
+	"github.com/rivenmoor/chainstore/internal/storage/reclaim"
+	"github.com/rivenmoor/chainstore/internal/storage/restore"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/storage/task"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -65,11 +70,21 @@ const (
 
 var (
 	// ErrNoSpace reports that no disk has space outside its reserve.
-	ErrNoSpace = logwriter.ErrNoSpace
+	ErrNoSpace = disk.ErrNoSpace
+	// ErrNoValidCopy reports that a restore has kept all that it obtained, and that this was not everything.
+	ErrNoValidCopy = restore.ErrNoValidCopy
 	// ErrProjectionConflict reports that an epoch already has another projection.
 	ErrProjectionConflict = metadata.ErrProjectionConflict
+)
 
-	errClosed = logwriter.ErrClosed
+// The types of the parts that callers of a Store use.
+type (
+	LogState        = extent.LogState
+	PartialPack     = extent.PartialPack
+	CommittedLength = extent.CommittedLength
+	Fetch           = restore.Fetch
+	FetchRecords    = restore.FetchRecords
+	FetchPack       = packfile.Fetch
 )
 
 // Config holds the identity and the dependencies of a Store.
@@ -98,70 +113,62 @@ type Config struct {
 	CacheBytes int
 }
 
+// extentMethods are the methods of extent.Table that callers of a Store use.
+type extentMethods interface {
+	State(cluster.EpochID) LogState
+	RegressionCount() uint64
+	CloseSegments(cluster.EpochID)
+	ListRecords(cluster.EpochID, rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)
+	ListPackRows(protocol.PackRowRequest) (protocol.PackRowPage, error)
+	AddPackRows(id pack.ID, rows []byte, isComplete bool) error
+	ComputeRowDigest(pack.ID) error
+}
+
 // Store is safe for concurrent use.
 type Store struct {
-	// Files provides the methods for projections and the cluster map.
+	// Files provides the methods for projections and the cluster map, and Service those for repair.
 	*metadata.Files
+	*restore.Service
+	extentMethods
 
-	config  Config
-	runtime platform.Runtime
-	logger  *slog.Logger
-	tasks   *task.Group
-	disks   *disk.Set
-	catalog *catalog.Manager
-	writer  *logwriter.Writer
-	marks   *mark.Set
+	config    Config
+	runtime   platform.Runtime
+	logger    *slog.Logger
+	tasks     *task.Group
+	disks     *disk.Set
+	catalog   *catalog.Manager
+	files     *segment.FileCache
+	packs     *packfile.Accessor
+	writer    *logwriter.Writer
+	marks     *mark.Set
+	extents   *extent.Table
+	reclaimer *reclaim.Reclaimer
+	archiver  *archive.Archiver
 
-	files                         *segment.FileCache
-	runs                          *runCache
-	checksumErrors, archivedBytes atomic.Uint64
-	// archiver is nil until StartArchiver, and without archive disks.
-	archiver atomic.Pointer[archiver]
+	runs           *runCache
+	checksumErrors atomic.Uint64
 	// committedSource is the argument of StartArchiver.
 	committedSource atomic.Pointer[func(cluster.EpochID) CommittedLength]
 	// listWaived is the argument of SetWaiverSource, or nil.
 	listWaived func(epochNumber uint64) rangeset.Set
 	// mayHaveImitations is the argument of SetImitationSource, or nil.
 	mayHaveImitations func(cluster.EpochID) bool
-	// latestDamagedPack is nil, or the pack whose runs were searched last.
-	latestDamagedPack atomic.Pointer[damagedPack]
 	retained          retainedState
-	// hasPacks is set by the first extent that is a pack.
-	hasPacks atomic.Bool
-	// finalLengths and isRecovered are not modified after Recover.
+	// extentMutex is the mutex of extents and of the disks' owner.
+	extentMutex sync.Mutex
+	// finalLengths is not modified after Recover. isRecovered is set at its end, with extentMutex held.
 	finalLengths map[cluster.EpochID]uint64
-	isRecovered  bool
+	isRecovered  atomic.Bool
+	// adoptionCount passes of AdoptFiles have started under adoptionLock.
+	adoptionLock  platform.Lock
+	adoptionCount atomic.Uint64
 
-	// mutex guards the fields below, and the mutable fields of logs and extents.
+	// mutex guards the fields below.
 	mutex sync.Mutex
-	// changed announces that an extent was closed, unlocked or indexed.
-	changed platform.Condition
-	logs    map[cluster.EpochID]*logTable
 	// invalidRanges holds the stored bytes in which recovery found no intact batch.
 	invalidRanges map[cluster.EpochID]rangeset.Set
-	// regressionCount may be read without the mutex.
-	regressionCount atomic.Uint64
-	// removedExtentCount is reported as Health.RemovedExtentCount.
-	removedExtentCount uint64
-	// restoreCount counts the replacements of files by restores and by the archiver.
-	restoreCount uint64
-	// replacingCount calls of replaceExtents may have changed the catalog but not yet the extents.
-	replacingCount int
-	// pendingReclamations holds the directories with files that reclamation should examine again soon.
-	pendingReclamations []logDirectory
-	// incomingPacks are being received from peers.
-	incomingPacks []*incomingPack
-	// receivedPacks has at least the complete files of those whose range is not Indexed yet.
-	receivedPacks []segment.Segment
-	// recheckTimes has the extents in which clearIntactBatches has recently found no intact batch.
-	recheckTimes map[*extent]time.Time
-	// trimming has the segments that a task trims.
-	trimming  map[segment.Segment]bool
-	fileCheck fileCheckState
-	// builders holds the indexes that the catalog lacks. It is copied on write.
-	builders []*index.Builder
-	// indexingCount extents are being encoded and inserted into the catalog.
-	indexingCount int
+	// diskChecks holds at most one per disk. Each has a task, which removes it when it is done.
+	diskChecks []*diskCheck
 }
 
 // Open locks the directories and checks their identities. It reads no log.
@@ -172,46 +179,65 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
 		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))),
-		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, trimming: map[segment.Segment]bool{},
-		recheckTimes: map[*extent]time.Time{},
+		invalidRanges: map[cluster.EpochID]rangeset.Set{},
 	}
-	s.disks = disk.NewSet(disk.Config{
-		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
-		FormatEmpty: config.FormatEmpty, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
-		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
-		// The current catalog was opened or created without a disk that is reopened.
-		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll, OnLowSpace: s.trimOverwriters},
-	})
-	s.writer = logwriter.New(logwriter.Config{
-		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks,
-		Owner: logwriter.Owner{Mutex: &s.mutex, LockLog: s.lockLogForAppend, OnGrowth: s.applyGrowth, OnClose: s.applyClose},
-	})
-	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
-	s.marks = mark.NewSet(mark.Config{Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks})
-	s.catalog = catalog.NewManager(catalog.Config{
-		Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks, Open: config.OpenCatalog, Fill: s.fillCatalog,
-		Retain: func(handle *catalog.Handle) { s.retainBeforeMove(handle) },
-	})
+	s.createParts()
 	if err := s.disks.Open(); err != nil {
 		return nil, err
 	}
 	return s, nil
 }
 
+// createParts goes from the lowest part to the highest, so a part gets each callback to a higher one as a closure.
+func (s *Store) createParts() {
+	config := s.config
+	s.disks = disk.NewSet(disk.Config{
+		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
+		FormatEmpty: config.FormatEmpty, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
+		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, FileSystem: config.FileSystem, Logger: s.logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
+		Owner: disk.Owner{
+			Mutex: &s.extentMutex, OnUnread: s.startRereading,
+			OnChange:   func(d *disk.Disk) { s.extents.ApplyDiskChange(d) },
+			OnLowSpace: func(d *disk.Disk) { s.extents.TrimOverwriters(d) },
+			// The current catalog was opened or created without a disk that is reopened.
+			BeforeReopen: catalog.RemoveAll,
+		},
+	})
+	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
+	s.marks = mark.NewSet(mark.Config{Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks})
+	s.catalog = catalog.NewManager(catalog.Config{
+		Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks, Open: config.OpenCatalog, Fill: s.fillCatalog,
+		Retain: func(handle *catalog.Handle) { s.retainBeforeMove(handle) },
+	})
+	s.packs = &packfile.Accessor{Runtime: s.runtime, Tasks: s.tasks, Disks: s.disks, Files: s.files, ChecksumErrors: &s.checksumErrors}
+	s.extents, s.writer = extent.NewTable(extent.Config{
+		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks,
+		Catalog: s.catalog, Files: s.files, Packs: s.packs, ChecksumErrors: &s.checksumErrors, Mutex: &s.extentMutex,
+		OnChange:          func(e *extent.Extent, file segment.Segment, isPack bool) { s.archiver.NoteChange(e, file, isPack) },
+		FindRetainedNames: func(log cluster.EpochID) *index.RetainedNames { return s.getRetainedLogs()[log] },
+		MayHaveImitations: func(log cluster.EpochID) bool { return s.mayHaveImitations != nil && s.mayHaveImitations(log) },
+	})
+	s.extentMethods = s.extents
+	s.reclaimer = reclaim.New(reclaim.Config{
+		Logger: s.logger, Tasks: s.tasks, Disks: s.disks, Catalog: s.catalog, Files: s.files, Extents: s.extents, Writer: s.writer,
+		FindCommitted: s.findCommitted,
+	})
+	s.Service = restore.New(restore.Config{
+		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, Logger: s.logger, Disks: s.disks, Catalog: s.catalog, Files: s.files,
+		Packs: s.packs, Extents: s.extents, Reclaimer: s.reclaimer, FindCommitted: s.findCommitted, DiscardCatalog: s.discardCatalog,
+		WaitForLogSpace:  func() { s.archiver.WaitForLogSpace() },
+		CountArchiveJobs: func(d *disk.Disk) int { return s.archiver.CountJobs(d) },
+	})
+	s.archiver = archive.New(archive.Config{
+		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks,
+		Catalog: s.catalog, Packs: s.packs, Extents: s.extents, Reclaimer: s.reclaimer, Restorer: s.Service, FindCommitted: s.findCommitted,
+	})
+}
+
 // Close stops the background tasks and releases the directories. It writes nothing
 // that recovery needs. No other call may be in progress.
 func (s *Store) Close() error {
-	overwriters := s.writer.ListOverwriters()
-	s.update(func() {
-		s.tasks.Stop()
-		s.disks.Stop()
-		s.writer.CloseSegments(func(segment.Segment) bool { return true })
-	})
-	s.writer.WakePrewriting()
-	s.tasks.Wait()
-	for _, g := range overwriters {
-		_ = s.trimSegment(g) // It only shortens the next recovery.
-	}
+	s.extents.Stop()
 	err := s.catalog.Close()
 	s.files.CloseAll()
 	s.marks.Close()
@@ -225,17 +251,20 @@ func (s *Store) withMutex(action func()) {
 	action()
 }
 
-// update is withMutex for a change that waitUntil can observe.
-func (s *Store) update(change func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	change()
-	s.changed.Broadcast()
+// findCommitted knows of nothing committed before StartArchiver. It must be called without the mutex.
+func (s *Store) findCommitted(log cluster.EpochID) CommittedLength {
+	if find := s.committedSource.Load(); find != nil {
+		return (*find)(log)
+	}
+	return CommittedLength{}
 }
 
-// waitUntil evaluates predicate with the mutex held until it is true or timeout elapses.
-func (s *Store) waitUntil(timeout time.Duration, predicate func() bool) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.changed.WaitUntil(s.runtime, &s.mutex, timeout, predicate)
+// StartArchiver starts to pack what findCommitted reports, if the store has archive disks. It must be
+// called once, after Recover. findCommitted must not block, and is called without a lock of the store.
+func (s *Store) StartArchiver(findCommitted func(cluster.EpochID) CommittedLength) {
+	s.committedSource.Store(&findCommitted)
+	s.archiver.Start()
 }
+
+// WakeArchiver follows a new seal, which makes the rest of its log ready for the archiver.
+func (s *Store) WakeArchiver() { s.archiver.Wake() }

@@ -7,9 +7,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/usage"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/storage/packfile"
 )
 
 // WriteSource passes writes to visit. It does no I/O and cannot fail.
@@ -19,35 +22,33 @@ type WriteSource func(visit func(usage.Write))
 // Indexed offset. It also returns the end of that prefix with an error. It reads indexes, and no payload.
 func (s *Store) ReadWrites(log cluster.EpochID, r rangeset.Range) (source WriteSource, end uint64, err error) {
 	end = r.End
-	view, err := s.viewExtent(log, r.Start)
+	view, err := s.extents.Find(log, r.Start)
 	if err != nil {
 		return nil, end, err
 	}
-	var builder *index.Builder
-	s.withMutex(func() { builder = view.extent.builder })
-	if builder != nil {
+	if builder := view.Builder; builder != nil {
 		r = r.Intersect(view.Range)
 		return func(visit func(usage.Write)) { builder.VisitWrites(r, visit) }, r.End, nil
 	}
-	view, err = s.readExtent(diskqueue.Requester{Class: diskqueue.Scrub}, log, r.Start, func(view extentView) (err error) {
-		if view.isPack {
+	view, err = s.extents.Read(diskqueue.Requester{Class: diskqueue.Scrub}, log, r.Start, func(view extent.View) (err error) {
+		if view.IsPack {
 			source, err = s.readPackWrites(view, r.Intersect(view.Range))
 		} else {
 			source, err = s.readIndexedWrites(view, r.Intersect(view.Range))
 		}
 		return err
 	})
-	if view.extent != nil {
+	if view.Extent != nil {
 		end = min(end, view.End)
 	}
 	return source, end, err
 }
 
-func (s *Store) readIndexedWrites(view extentView, r rangeset.Range) (WriteSource, error) {
-	file, summary, err := readIndex(view.Slice)
+func (s *Store) readIndexedWrites(view extent.View, r rangeset.Range) (WriteSource, error) {
+	file, summary, err := extent.ReadIndex(view.Slice)
 	if err != nil {
-		if isDamage(err) {
-			s.suspectIndex(view)
+		if disk.IsDamage(err) {
+			s.extents.SuspectIndex(view)
 		}
 		return nil, err
 	}
@@ -73,14 +74,14 @@ func visitNonEmpty(writes []usage.Write, visit func(usage.Write)) {
 
 // readPackWrites reads the summary and the batch table. The runs are spread over the
 // whole file, so it reads only those that cross a bound of r, unless the table is damaged.
-func (s *Store) readPackWrites(view extentView, r rangeset.Range) (WriteSource, error) {
+func (s *Store) readPackWrites(view extent.View, r rangeset.Range) (WriteSource, error) {
 	var batchTimes map[uint64]int64
-	summary, err := readPackSummaryWith(view.Requester.Class, view.Segment, func(reader pack.Reader, header pack.Header) (*index.Summary, error) {
-		summary, err := readOrRecoverSummary(reader, header)
+	summary, err := packfile.ReadSummaryWith(view.Requester.Class, view.Segment, func(reader pack.Reader, header pack.Header) (*index.Summary, error) {
+		summary, err := packfile.ReadOrRecoverSummary(reader, header)
 		if err == nil {
 			batchTimes, err = reader.ReadBatchTimes(header)
 		}
-		return summary, ignoreCorruption(err)
+		return summary, packfile.IgnoreCorruption(err)
 	})
 	if err != nil {
 		return nil, err

@@ -6,14 +6,13 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
-	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
@@ -33,7 +32,7 @@ func hasDataRecord(b *batch.Batch) bool {
 
 // WriteInBackground is Write for repair, which takes turns with reads.
 func (s *Store) WriteInBackground(batches []*batch.Batch) error {
-	s.waitForLogSpace()
+	s.archiver.WaitForLogSpace()
 	return s.write(diskqueue.Repair, batches, s.disks.MarginBytes(), false)
 }
 
@@ -56,16 +55,16 @@ func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes
 	}
 	log := batches[0].Log
 	written := rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
-	s.waitForIndexing()
+	s.extents.WaitForIndexing()
 	err := s.writer.Append(logwriter.Request{Batches: batches, Class: class, MarginBytes: marginBytes, IsLiveLog: isLiveLog})
 	if err == nil {
-		err = s.restoreFromBatches(class, batches, written)
+		err = s.RestoreFromBatches(class, batches, written)
 	}
 	if filesystem.IsNoSpace(err) {
 		// A quota or fragmented free space can refuse a write that the measured space allows.
-		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
+		err = fmt.Errorf("%w: %w", disk.ErrNoSpace, err)
 	}
-	if errors.Is(err, ErrNoSpace) && marginBytes > 0 {
+	if errors.Is(err, disk.ErrNoSpace) && marginBytes > 0 {
 		s.disks.MarkExhausted(filesystem.IsNoSpace(err))
 	}
 	if err != nil {
@@ -74,67 +73,7 @@ func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes
 	return nil
 }
 
-// lockLogForAppend is logwriter.Owner.LockLog.
-func (s *Store) lockLogForAppend(log cluster.EpochID) (indexed rangeset.Set, lock *platform.Lock) {
-	table := s.lockLog(log)
-	s.withMutex(func() { indexed = table.Indexed })
-	return indexed, &table.writeLock
-}
-
-// applyGrowth is logwriter.Owner.OnGrowth. It needs the mutex.
-func (s *Store) applyGrowth(growth logwriter.Growth) {
-	g := growth.Segment
-	if !growth.IsFirst {
-		table := s.logs[g.Log]
-		e := table.findExtent(g.Start)
-		e.End = growth.End
-		table.addCoverage(e, growth.Watermark)
-		return
-	}
-	e := &extent{
-		Range: rangeset.Range{Start: g.Start, End: growth.End}, segment: g, builder: growth.Index,
-		isOpen: true, stampState: stampDue, fileEnd: endsWithExtent,
-	}
-	if growth.OverwritesSpare {
-		e.fileEnd = endsWithOldContent
-	}
-	s.insertExtent(e, growth.Watermark)
-	s.builders = append(slices.Clip(s.builders), e.builder)
-}
-
-// applyClose is logwriter.Owner.OnClose. It needs the mutex.
-func (s *Store) applyClose(g segment.Segment, hasFailedWrite bool) {
-	s.changed.Broadcast()
-	e := s.logs[g.Log].findExtent(g.Start)
-	if e == nil || e.segment != g {
-		return // The first write failed.
-	}
-	if hasFailedWrite {
-		// The batches may have reached the device all the same, and be their last copy one day.
-		e.stampState = stampRecorded
-		if e.fileEnd == endsWithExtent {
-			e.fileEnd = endsWithFailedWrite
-		} else {
-			e.fileEnd = fileEndUnknown
-		}
-	}
-	e.isOpen = false
-	s.scheduleMaintenance(e)
-}
-
 // HasSeekLimitedWriter reports whether log has an open segment on a disk that is as slow to seek as a hard disk.
 func (s *Store) HasSeekLimitedWriter(log cluster.EpochID) bool {
 	return s.writer.HasSeekLimitedSegment(log)
-}
-
-// CloseSegments closes the open segments of log, and indexes them in the background.
-func (s *Store) CloseSegments(log cluster.EpochID) {
-	s.withMutex(func() { s.writer.CloseSegments(func(g segment.Segment) bool { return g.Log == log }) })
-}
-
-// closeExtents closes those of extents that are open, each as soon as it has no write in progress. It needs the mutex.
-func (s *Store) closeExtents(extents ...*extent) {
-	s.writer.CloseSegments(func(g segment.Segment) bool {
-		return slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == g })
-	})
 }

@@ -18,16 +18,16 @@ var _ = registerMutants([]mutant{
 		{"storage/fragments.go", "r.Start = gaps[len(gaps)-1].Start", "_ = gaps"},
 	}},
 	{"R15", "A salvage stores an ambiguous batch", testID{"internal/storage", "TestSalvageResumesOnlyBeyondAmbiguousBatches"}, []edit{
-		{"storage/salvage.go", "next = r.skipAmbiguousSpans(found.Range)", ""},
+		{"storage/restore/salvage.go", "next = r.skipAmbiguousSpans(found.Range)", ""},
 	}},
 	{"R15", "An imitation in an indexed batch counts as held", testID{"internal/storage", "TestDamageOfAnIndexedBatchCoversItsImitation"}, []edit{
 		{"storage/segment/scanner.go", "end = c.FindBoundary(end)", ""},
 	}},
 	{"R15", "An imitation disproves the damage of its batch", testID{"internal/storage", "TestDamageOfAnIndexedBatchCoversItsImitation"}, []edit{
-		{"storage/copies.go", ", Boundaries: extentBoundaries{s}", ""},
+		{"storage/restore/copies.go", ", Boundaries: s.config.Extents", ""},
 	}},
 	{"R15", "A restore resumes at a peer's imitation", testID{"internal/storage", "TestDamageOfAnIndexedBatchCoversItsImitation"}, []edit{
-		{"storage/restore.go", "local = r.extendToBoundary(local)", ""},
+		{"storage/restore/restorer.go", "local = r.extendToBoundary(local)", ""},
 	}},
 	{"R15", "A scan of a pack resumes at an imitation", testID{"internal/storage", "TestPackWithoutTheMetadataOfABatchListsNoImitation"}, []edit{
 		{"storage/pack/boundary.go", "return batches[0].logRange().End, nil", "return offset, nil"},

@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 		{"storage/diskqueue/detach.go", "q.isArchive.Store(true)", "q.isArchive.Store(false)"},
 	}},
 	{"R18", "A repeated write hangs with an archive disk", nameScript("TestR18HungArchiveDiskFailsNoReadAndNoAppend"), []edit{
-		{"storage/verify.go", "return s.verifyUnlessHung(view, r)", "return s.verifyBatches(view, r)"},
+		{"storage/extent/damage.go", "return t.verifyUnlessHung(view, r)", "return t.VerifyBatches(view, r)"},
 	}},
 	{"R18", "The reads of a closed connection keep running", nameScript("TestR18ReadsOfAClosedConnectionAreDropped"), []edit{
 		{"storage/diskqueue/queue.go", "return Requester{SmallRead, caller}", "return Requester{Class: SmallRead}"},

@@ -8,10 +8,10 @@ var _ = registerMutants([]mutant{
 		{"format/batch/damage.go", "d.position != nil && ", "false && d.position != nil && "},
 	}},
 	{"R17", "A received pack that was unreadable once is forgotten", nameScript("TestR17ReceivedPackIsAdoptedAfterAReadError"), []edit{
-		{"storage/packreceive.go", "file.Disk.CheckRecoveryError(err)", ""},
+		{"storage/restore/packreceive.go", "file.Disk.CheckRecoveryError(err)", ""},
 	}},
 	{"R17", "A received pack that the catalog refused is not marked", nameScript("TestR17UncatalogedPackKeepsOneDiskFailed"), []edit{
-		{"storage/packreceive.go", "file.Disk.MarkUncataloged()", ""},
+		{"storage/restore/packreceive.go", "file.Disk.MarkUncataloged()", ""},
 	}},
 	{"R16", "A server stays failed for an epoch that a rollback removed", testID{"internal/server/epoch", "TestAdoptionStopsFailingIfARollbackRemovesTheEpoch"}, []edit{
 		{"server/epoch/catchup.go", "t.isAdoptionFailing.Store(false)", "_ = t"},

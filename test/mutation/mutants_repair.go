@@ -54,9 +54,9 @@ var _ = registerMutants([]mutant{
 		{"server/manager/heartbeat.go", " || hasRestartedUnnoticed(peer, response)", ""},
 	}},
 	{"R17", "A lost header marks the intact batches of a scanned pack", nameScript("TestR17IntactBatchesOfAPackWithoutAHeaderStayHeld"), []edit{
-		{"storage/filecheck.go", "scanErr = s.markInvalidBatches(view, view.End)", "s.markDamaged(view, view.Range)"},
+		{"storage/extent/filecheck.go", "scanErr = t.markInvalidBatches(view, view.End)", "t.MarkDamaged(view, view.Range)"},
 	}},
 	{"R14", "A loss is listed although a partial pack hides an intact segment", nameScript("TestR14LossIsNotListedWhileAPartialPackHidesAnIntactSegment"), []edit{
-		{"storage/copies.go", "if isHidden && ", "if false && isHidden && "},
+		{"storage/restore/copies.go", "if isHidden && ", "if false && isHidden && "},
 	}},
 })

@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		{"storage/segment/trim.go", "suspects = suspects.Add(found.Range)\n\t\t\tcontinue", "return found.Start, nil, nil"},
 	}},
 	{"R15", "Peers are offered the old content of an open segment", testID{"internal/storage", "TestOpenSegmentOffersNoOldContent"}, []edit{
-		{"storage/unused.go", "s.trimSegment(g)", "s.trimUnlessOpen(g)"},
+		{"storage/restore/unused.go", "s.config.Extents.Trim(g)", "s.config.Extents.TrimUnlessOpen(g)"},
 	}},
 	{"R17", "A segment is overwritten while it is read", testID{"internal/storage", "TestSegmentIsNotOverwrittenWhileItIsRead"}, []edit{
 		{"storage/disk/pins.go", "p.counts[segmentID] > 0", "false"},

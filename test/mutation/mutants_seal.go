@@ -93,7 +93,7 @@ var _ = registerMutants([]mutant{
 		{"storage/verify.go", "s.Health().RemovedExtentCount == removedCount", "true || s.Health().RemovedExtentCount == removedCount"},
 	}},
 	{"R12", "A report includes a copy that a restore installed unverified", testID{"internal/storage", "TestVerifyFromReadsAFileThatARestoreInstallsMeanwhile"}, []edit{
-		{"storage/verify.go", "e.restoreNumber > restoreCount", "false && e.restoreNumber > restoreCount"},
+		{"storage/extent/replace.go", "e.restoreNumber > restoreCount", "false && e.restoreNumber > restoreCount"},
 	}},
 	{"R12", "A member with batches beyond a gap counts as heard", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
 		{"server/seal/seal.go", "!isHeard || isBeyondGap", "!isHeard"},

@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
 		{"storage/logwriter/writer.go", "	Owner   Owner\n", "	Owner   Owner\n	HasFinalLog func() bool\n"},
-		{"storage/store.go", "Owner: logwriter.Owner{", "HasFinalLog: func() bool { return len(s.finalLengths) > 0 }, Owner: logwriter.Owner{"},
+		{"storage/store.go", "	s.extentMethods = s.extents\n", "	s.extentMethods = s.extents\n	s.writer.HasFinalLog = func() bool { return len(s.finalLengths) > 0 }\n"},
 		{"storage/logwriter/segment.go", "	if err := filesystem.WriteAndSync(", `	if !isNew && w.HasFinalLog() && w.Disks.HasReplacedDisk() {
 		if err := o.file.WriteBuffers(buffers, int64(o.end-o.Start)); err != nil {
 			return err
@@ -34,7 +34,7 @@ var _ = registerMutants([]mutant{
 		{"storage/disk/identity.go", "isReplaced && !d.isPresent()", "false && isReplaced && !d.isPresent()"},
 	}},
 	{"R17", "The simulation notices segments that are never reclaimed after a restart", simulationSeeds, []edit{
-		{"storage/reclaim.go", "delay := firstReclamationDelay;", "delay := firstReclamationDelay + reclamationInterval;"},
+		{"storage/reclaim/reclaimer.go", "delay := firstReclamationDelay;", "delay := firstReclamationDelay + reclamationInterval;"},
 	}},
 	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
 		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return 0, nil }; if false {"},

@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/unreadable.go", "len(responses) <= len(snapshot.Peers)", "len(responses) < 0"},
 	}},
 	{"R8", "The rows of a pack that is gone are discarded", nameScript("TestR8NamesOfAPackThatIsGoneEverywhereStayTaken"), []edit{
-		{"storage/packplaceholder.go", "if e.isPack && !e.isPartial", "if false && !e.isPartial"},
+		{"storage/restore/packplaceholder.go", "if !view.IsPack || view.IsPartial", "if true || view.IsPartial"},
 	}},
 	{"R8", "A waiver applies although rows were lost later", nameScript("TestR8LaterLossCancelsTheWaiverOfAPartialPack"), []edit{
 		{"server/waiver/knowledge.go", "\t\treturn KnowsFewer", "\t\treturn KnowsSame"},
@@ -62,7 +62,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/gaps.go", "missing.Subtract(state.RetainedNames.Locate(&request.Query))", "missing"},
 	}},
 	{"R8", "A rebuild retains no names of a pack", nameScript("TestR8NamesOfAPackWithLeftoverBatchesStayTaken"), []edit{
-		{"storage/retained.go", "if err == nil && !summary.IsPartial {", "if view.isPack || err == nil && !summary.IsPartial {"},
+		{"storage/retained.go", "if err == nil && !summary.IsPartial {", "if view.IsPack || err == nil && !summary.IsPartial {"},
 	}},
 	{"R8", "A listing omits retained names", nameScript("TestR8NamesOfASegmentThatIsGoneWithItsIndexStayTaken"), []edit{
 		{"storage/read.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
@@ -89,7 +89,7 @@ var _ = registerMutants([]mutant{
 		{"server/repair/salvagepack.go", "err = errors.Join(err, a.copyRowsFrom(peer, id))", "continue"},
 	}},
 	{"R8", "A digest omits the rows that a repair adds", nameScript("TestR8RestoredRowsEndTheWaiverOfAPartialPack"), []edit{
-		{"storage/packrows.go", "s.setRowDigest(e, nil)", "_ = e"},
+		{"storage/extent/packrows.go", "t.setRowDigest(e, nil)", "_ = e"},
 	}},
 	{"R8", "A waiver needs no equal digests", testID{"internal/ops/admin", "TestWaiverNeedsEqualDigestsFromEveryServer"}, []edit{
 		{"ops/admin/waiver.go", "!slices.Equal(losses, unwaived[0])", "len(losses) != len(unwaived[0])"},

@@ -5,7 +5,6 @@
 package logwriter
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -21,9 +20,9 @@ import (
 
 var (
 	// ErrNoSpace reports that no disk has space outside its reserve.
-	ErrNoSpace = errors.New("no space on any disk")
+	ErrNoSpace = disk.ErrNoSpace
 	// ErrClosed reports that Config.Tasks is stopped.
-	ErrClosed = errors.New("store is closed")
+	ErrClosed = task.ErrStopped
 )
 
 // Config holds the dependencies of a Writer. storage.Config describes the sizes.

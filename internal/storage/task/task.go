@@ -2,12 +2,16 @@
 package task
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
+
+// ErrStopped interrupts the work of a store whose Group is stopped.
+var ErrStopped = errors.New("store is closed")
 
 // Group is safe for concurrent use. It calls nothing with its mutex held, so Start and
 // IsStopped may be called under any lock.

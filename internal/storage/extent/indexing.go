@@ -1,0 +1,275 @@
+package extent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
+	"github.com/rivenmoor/chainstore/internal/storage/packfile"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+const (
+	// maxIndexingCount bounds the RAM and the cores that indexing uses. A task that
+	// waited for indexingTimeout proceeds, since the others may be on a hung disk.
+	maxIndexingCount = 2
+	indexingTimeout  = 5 * time.Second
+	// Above maxBacklogRecords in RAM, each write waits for up to backlogDelay.
+	maxBacklogRecords = 6 * logwriter.MaxSegmentRecords
+	backlogDelay      = 50 * time.Millisecond
+)
+
+// WaitForIndexing slows a caller that adds records faster than they are indexed.
+func (t *Table) WaitForIndexing() {
+	t.waitUntil(backlogDelay, func() bool {
+		var recordCount int
+		for _, builder := range t.builders {
+			recordCount += builder.RecordCount()
+		}
+		return recordCount <= maxBacklogRecords || t.indexingCount == 0
+	})
+}
+
+// scheduleMaintenance brings the index file and the catalog rows of a closed extent
+// up to date in the background. Closing an open one calls it again. It needs the mutex.
+func (t *Table) scheduleMaintenance(e *Extent) {
+	if e.access == accessOpen {
+		return
+	}
+	hasTask := e.maintenance != maintenanceIdle
+	e.maintenance = maintenanceDue
+	if hasTask {
+		return
+	}
+	t.config.Tasks.Start(func() {
+		for t.takeMaintenanceRequest(e) {
+			t.config.Tasks.RetryUntilStopped("indexing failed", func() error { return t.maintainExtent(e) })
+		}
+	})
+}
+
+func (t *Table) takeMaintenanceRequest(e *Extent) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if e.maintenance == maintenanceDue && !t.config.Tasks.IsStopped() {
+		e.maintenance = maintenanceRunning
+		return true
+	}
+	e.maintenance = maintenanceIdle
+	return false
+}
+
+func (t *Table) maintainExtent(e *Extent) error {
+	view, isCurrent := t.Lock(e)
+	if !isCurrent {
+		return nil
+	}
+	defer t.Unlock(e)
+	var isIndexSuspect, isUsable bool
+	t.withMutex(func() {
+		t.changed.WaitUntil(t.config.Runtime, t.mutex, indexingTimeout, func() bool { return t.indexingCount < maxIndexingCount })
+		t.indexingCount++
+		isIndexSuspect = e.isIndexSuspect && !e.isPack
+		isUsable = e.segment.Disk.IsUsable()
+	})
+	defer t.update(func() { t.indexingCount-- })
+
+	var encoded []byte
+	switch {
+	case !isUsable && view.Builder != nil:
+		return fmt.Errorf("disk %s of %s is not usable", view.Segment.Disk.ID, view.Segment.Path())
+	case view.Builder != nil:
+		if err := t.Trim(view.Segment); err != nil {
+			return err
+		}
+		encoded = e.builder.Encode()
+	case isIndexSuspect && isUsable:
+		var err error
+		if encoded, err = t.rebuildIndexIfDamaged(view); err != nil {
+			return err
+		}
+	}
+	if encoded != nil {
+		if err := t.WriteIndex(view.Segment, view.Range, encoded); err != nil {
+			return err
+		}
+	}
+	var isDamaged bool
+	t.withMutex(func() {
+		e.isIndexSuspect = e.isIndexSuspect && !isIndexSuspect
+		t.setIndexLost(e, e.needsRestoredIndex && encoded == nil)
+		isDamaged = len(e.damaged) > 0
+	})
+	// Recovery adopts an index file that the catalog lacks, so the rows of a new segment can wait for the sync of the next pack.
+	isSyncDeferred := view.Builder != nil && !isDamaged && view.Segment.Disk.IsBusyLogDisk()
+	return t.insertIntoCatalog(e, encoded, !isSyncDeferred)
+}
+
+// WriteIndex durably stores encoded as the index file of the range r of g.
+func (t *Table) WriteIndex(g segment.Segment, r rangeset.Range, encoded []byte) error {
+	defer t.config.Files.Invalidate(segment.FileKey{Segment: g, Index: r})
+	if g.Disk.IsBusyLogDisk() {
+		if err := g.Disk.WriteFileInTurns(g.IndexPath(r), encoded); !filesystem.IsNoSpace(err) {
+			return err
+		}
+	}
+	return g.Disk.WriteFile(g.IndexPath(r), encoded)
+}
+
+// RemoveIndex deletes the index file of a replaced extent. One that stays is left to reclamation.
+func (t *Table) RemoveIndex(replaced segment.Slice) {
+	key := segment.FileKey{Segment: replaced.Segment, Index: replaced.Range}
+	if d := key.Segment.Disk; d.IsReadable() {
+		_ = d.FileSystem.Remove(key.Path())
+	}
+	t.config.Files.Invalidate(key)
+}
+
+// rebuildIndexIfDamaged returns a new index file. It returns nil if the present one is
+// valid, or if the log is damaged too, in which case Restore writes the index. It fails only if a read was inconclusive.
+func (t *Table) rebuildIndexIfDamaged(view View) ([]byte, error) {
+	_, _, err := ReadIndex(view.Slice)
+	if err == nil {
+		// A cached descriptor may belong to a file that was replaced.
+		t.config.Files.Invalidate(segment.FileKey{Segment: view.Segment, Index: view.Range})
+		t.withMutex(func() { t.setIndexLost(view.Extent, false) })
+		return nil, nil
+	}
+	if disk.IsInconclusive(err) {
+		return nil, err
+	}
+	var isKnownDamaged bool
+	t.withMutex(func() { isKnownDamaged = view.Extent.needsRestoredIndex && len(view.Extent.damaged) > 0 })
+	if isKnownDamaged {
+		return nil, nil
+	}
+	builder := index.NewBuilder(view.Segment.Log, view.Start)
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	if disk.IsInconclusive(scanner.Err) {
+		return nil, scanner.Err
+	}
+	t.ReportIndexDamage("rebuilding a damaged index", view.Segment.IndexPath(view.Range), err)
+	for found := range scanner.ScanRange(view.Range) {
+		if disk.IsInconclusive(scanner.Err) {
+			return nil, scanner.Err
+		}
+		if !found.IsIntact {
+			t.MarkDamaged(view, found.Range)
+		}
+		if found.Batch == nil {
+			t.MarkIndexLost(view)
+			return nil, nil
+		}
+		builder.Add(found.Batch)
+	}
+	return builder.Encode(), nil
+}
+
+// ReportIndexDamage counts and logs the index at path, whose read failed with cause, if that shows damage.
+func (t *Table) ReportIndexDamage(message, path string, cause error) {
+	if disk.IsDamage(cause) {
+		t.config.ChecksumErrors.Add(1)
+		t.config.Logger.Warn(message, "path", path, "error", cause)
+	}
+}
+
+// SuspectIndex has the index file of an extent checked, and rebuilt if it is damaged.
+func (t *Table) SuspectIndex(view View) {
+	t.withMutex(func() {
+		if e := view.Extent; !e.isIndexSuspect && e.segment.Disk.IsUsable() {
+			e.isIndexSuspect = true
+			t.scheduleMaintenance(e)
+		}
+	})
+}
+
+// MarkIndexLost records that lookups in the extent of view fail until it is restored.
+func (t *Table) MarkIndexLost(view View) {
+	t.withMutex(func() {
+		if view.Extent.segment == view.Segment {
+			t.setIndexLost(view.Extent, true)
+		}
+	})
+}
+
+// setIndexLost needs the mutex.
+func (t *Table) setIndexLost(e *Extent, isLost bool) {
+	if isLost && !slices.Contains(t.unindexed, e) {
+		t.unindexed = append(t.unindexed, e)
+	}
+	e.needsRestoredIndex = isLost
+}
+
+// listUnindexed returns the extents with needsRestoredIndex. It needs the mutex.
+func (t *Table) listUnindexed() []*Extent {
+	t.unindexed = slices.DeleteFunc(t.unindexed, func(e *Extent) bool {
+		return !e.needsRestoredIndex || !t.contains(e)
+	})
+	return t.unindexed
+}
+
+// Publish durably inserts the row of e, which is locked, and the rows of its
+// index file if that is given, and then frees its index in RAM.
+func (t *Table) Publish(e *Extent, encodedIndex []byte) error {
+	return t.insertIntoCatalog(e, encodedIndex, true)
+}
+
+func (t *Table) insertIntoCatalog(e *Extent, encodedIndex []byte, needsSync bool) error {
+	var summary *index.Summary
+	handle, err := t.config.Catalog.Acquire()
+	if err != nil {
+		return err
+	}
+	defer handle.Release()
+	var isCataloged, mayHaveMoreRows bool
+	t.withMutex(func() {
+		isCataloged = e.builder == nil && e.catalogGeneration == handle.Generation
+		mayHaveMoreRows = e.rows == rowsOutdated && !e.needsRestoredIndex && e.segment.Disk.IsUsable()
+	})
+	if encodedIndex == nil && !isCataloged {
+		// The rebuild that is in progress inserts the row together with the index.
+		return nil
+	}
+	if !isCataloged {
+		if summary, err = index.DecodeSummary(encodedIndex, e.segment.Log, e.Range); err != nil {
+			return err
+		}
+	}
+	if mayHaveMoreRows {
+		if summary, err = packfile.ReadSummary(diskqueue.Repair, e.segment); packfile.IgnoreCorruption(err) != nil {
+			return err
+		}
+	}
+	if err := t.insertRows(handle, e, summary); err != nil {
+		return err
+	}
+	t.update(func() {
+		if handle.IsFailed() {
+			err = catalog.ErrNotReady
+			return
+		}
+		t.builders = slices.DeleteFunc(slices.Clone(t.builders), func(builder *index.Builder) bool { return builder == e.builder })
+		e.builder = nil
+	})
+	if err != nil || !needsSync {
+		return err
+	}
+	return handle.Sync()
+}
+
+// BeginLookup returns the indexes in RAM, the catalog and a value for HasReplacedExtents. An index leaves RAM only
+// after the catalog has it, so a search of both can find a record twice but cannot miss one.
+// The caller releases handle, which is nil unless the catalog is ready.
+func (t *Table) BeginLookup() (builders []*index.Builder, handle *catalog.Handle, restoreCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.builders, t.config.Catalog.AcquireReady(), t.restoreCount
+}
