@@ -181,9 +181,8 @@ func (r *ObjectReader) WithoutSHA256Check() *ObjectReader {
 // the whole object, the last bytes are written only after its checksum and its
 // SHA-256 have matched.
 func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, length int64, options ...TransferOption) error {
-	size := int64(r.manifest.Size)
-	if offset < 0 || length < 0 || offset > size || length > size-offset {
-		return protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is outside object %q of %d bytes", offset, length, r.Name, size)
+	if err := r.validateRange(offset, length); err != nil {
+		return err
 	}
 	deliver := func(piece *buffer.Buffer) error {
 		if len(piece.Bytes) == 0 {
@@ -191,7 +190,7 @@ func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, leng
 		}
 		return writeAll(w, piece.Bytes)
 	}
-	if length == size {
+	if length == int64(r.manifest.Size) {
 		deliver = r.verifyContent(deliver)
 	}
 	if r.manifest.Root.Height == 0 {
@@ -213,6 +212,13 @@ func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, leng
 		return err
 	}
 	return stream.drain()
+}
+
+func (r *ObjectReader) validateRange(offset, length int64) error {
+	if size := int64(r.manifest.Size); offset < 0 || length < 0 || offset > size || length > size-offset {
+		return protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is outside object %q of %d bytes", offset, length, r.Name, size)
+	}
+	return nil
 }
 
 // verifyContent wraps the destination of the whole content.

@@ -153,7 +153,7 @@ type readRequest struct {
 }
 
 func (r *readRequest) describe() (protocol.Type, *buffer.Buffer, int) {
-	if r.Mode != protocol.ReadData {
+	if !r.Mode.ReturnsFileData() {
 		return protocol.TypeRead, nil, 0
 	}
 	return protocol.TypeRead, nil, int(r.Length)
@@ -171,7 +171,7 @@ func (r *readRequest) accept(body *buffer.Buffer) error {
 		return nil
 	}
 	dataBytes := len(body.Bytes) - protocol.ReadChecksumBytes
-	if dataBytes < 0 || r.Mode == protocol.ReadData && uint64(dataBytes) != r.Length {
+	if dataBytes < 0 || r.Mode.ReturnsFileData() && uint64(dataBytes) != r.Length {
 		body.Release()
 		return protocol.Errorf(ErrUnavailable, "response for %q has %d bytes of data, expected %d", r.Name, dataBytes, r.Length)
 	}

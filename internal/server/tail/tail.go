@@ -88,7 +88,7 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		})
 		return
 	}
-	if read.Mode == protocol.ReadData {
+	if read.Mode.ReturnsFileData() {
 		request.ExpectResponse(int(read.Length))
 	}
 	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
@@ -104,17 +104,27 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		}
 		// Visible bytes never change, so a part can be read again without a confirmation.
 		readPart := func(offset int, data []byte) error {
-			count, err := t.Finder.ReadArchived(requester, view, read.Name, read.Offset+uint64(offset), data)
-			if err != nil {
-				return err
+			if read.Mode == protocol.ReadData {
+				return t.readRange(requester, view, file, read.Name, read.Offset+uint64(offset), data)
 			}
-			data = data[count:]
-			part := protocol.ReadRequest{Name: read.Name, Offset: read.Offset + uint64(offset+count), Length: uint64(len(data))}
-			return t.visitChunks(requester, view, file, &part, func(chunks []record.Entry) error { return t.readChunks(requester, chunks, part.Offset, data) })
+			return t.readRanges(read.Ranges, uint64(offset), data, func(fileOffset uint64, destination []byte) error {
+				return t.readRange(diskqueue.NewReader(request.Caller(), uint64(len(destination))), view, file, read.Name, fileOffset, destination)
+			})
 		}
 		request.SetReloader(readPart)
 		return t.replyWithData(request, read.Length, arrival, func(data []byte) error { return readPart(0, data) })
 	})
+}
+
+// readRange fills data with the bytes at offset of file, which is the parsed name.
+func (t *Tail) readRange(requester diskqueue.Requester, view *epoch.View, file record.FileName, name string, offset uint64, data []byte) error {
+	count, err := t.Finder.ReadArchived(requester, view, name, offset, data)
+	if err != nil {
+		return err
+	}
+	data = data[count:]
+	part := protocol.ReadRequest{Name: name, Offset: offset + uint64(count), Length: uint64(len(data))}
+	return t.visitChunks(requester, view, file, &part, func(chunks []record.Entry) error { return t.readChunks(requester, chunks, part.Offset, data) })
 }
 
 func (t *Tail) replyWithData(request *transport.Request, length uint64, arrival time.Time, fill func(data []byte) error) error {

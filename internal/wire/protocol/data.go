@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
@@ -155,7 +156,16 @@ const (
 	// ReadManifest returns the manifest of the object Name, or NotFound. Offset and
 	// Length are ignored.
 	ReadManifest
+	// ReadRanges returns the concatenation of Ranges of the file Name. Length is their sum, of at
+	// most MaxBlobBytes, and Offset is zero. 2f5e6884 refuses it.
+	ReadRanges
 )
+
+// MaxReadRanges bounds ReadRequest.Ranges.
+const MaxReadRanges = 256
+
+// ReturnsFileData reports whether a response has ReadRequest.Length bytes of a file.
+func (m ReadMode) ReturnsFileData() bool { return m == ReadData || m == ReadRanges }
 
 // ReadChecksumBytes is the size of the checksum that precedes the data of a read
 // response and covers exactly that data.
@@ -171,6 +181,8 @@ type ReadRequest struct {
 	// NeedsHolder makes a manifest end in the ID of the chain that stores it. Only a server
 	// of a cluster with handovers knows it.
 	NeedsHolder bool
+	// Ranges is empty unless Mode is ReadRanges.
+	Ranges []rangeset.Range
 }
 
 const (
@@ -187,25 +199,51 @@ func (r *ReadRequest) Append(data []byte) []byte {
 		mode |= holderFlag
 	}
 	data = codec.AppendString(append(AppendEpoch(data, r.Epoch), mode), r.Name)
-	return codec.AppendVarint(codec.AppendVarint(data, r.Offset), r.Length)
+	data = codec.AppendVarint(codec.AppendVarint(data, r.Offset), r.Length)
+	for _, part := range r.Ranges {
+		data = codec.AppendVarint(codec.AppendVarint(data, part.Start), part.Length())
+	}
+	return data
 }
 
 // Decode reads and validates a request. The caller parses the file name.
 func (r *ReadRequest) Decode(body []byte) error {
 	decoder := codec.NewDecoder(body)
-	*r = ReadRequest{ReadEpoch(decoder), ReadMode(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint(), false}
+	*r = ReadRequest{ReadEpoch(decoder), ReadMode(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint(), false, nil}
+	for r.Mode == ReadRanges && len(decoder.Remaining()) > 0 && decoder.Err() == nil && len(r.Ranges) <= MaxReadRanges {
+		start := decoder.ReadVarint()
+		r.Ranges = append(r.Ranges, rangeset.Range{Start: start, End: start + decoder.ReadVarint()})
+	}
 	if r.Mode == ReadManifest|holderFlag {
 		r.Mode, r.NeedsHolder = ReadManifest, true
 	}
 	switch err := finishDecoding(decoder, "read request"); {
+	case len(r.Ranges) > MaxReadRanges:
+		return Errorf(TooLarge, "read request has more than the limit of %d ranges", MaxReadRanges)
 	case err != nil:
 		return err
-	case r.Mode > ReadManifest:
+	case r.Mode > ReadRanges:
 		return Errorf(InvalidArgument, "read mode %d is unknown", r.Mode)
 	case r.Mode == ReadManifest:
 		return ValidateName(r.Name)
-	case r.Mode == ReadData && r.Length > record.MaxBlobBytes:
+	case r.Mode.ReturnsFileData() && r.Length > record.MaxBlobBytes:
 		return Errorf(TooLarge, "read length is %d bytes, the limit per request is %d", r.Length, record.MaxBlobBytes)
+	case r.Mode == ReadRanges:
+		return r.validateRanges()
 	}
 	return ValidateRange(r.Offset, r.Length)
+}
+
+func (r *ReadRequest) validateRanges() error {
+	var totalBytes uint64
+	for _, part := range r.Ranges {
+		if err := ValidateRange(part.Start, part.End-part.Start); err != nil {
+			return err
+		}
+		totalBytes += min(part.Length(), r.Length+1) // The sum must not wrap.
+	}
+	if r.Offset != 0 || r.Length == 0 || totalBytes != r.Length {
+		return Errorf(InvalidArgument, "read request has offset=%d length=%d, expected 0 and the sum of its %d ranges", r.Offset, r.Length, len(r.Ranges))
+	}
+	return nil
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
@@ -100,19 +102,50 @@ func TestDecodeWriteRequest(t *testing.T) {
 }
 
 func TestDecodeReadRequest(t *testing.T) {
-	for request, expected := range map[ReadRequest]error{
-		{Epoch: sampleFile.Epoch, Name: "f", Offset: 5, Length: record.MaxBlobBytes}: nil,
-		{Mode: ReadCheck, Name: "f", Length: record.MaxOffset}:                       nil,
-		{Mode: ReadManifest, Name: "a/b"}:                                            nil,
-		{Name: "f", Length: record.MaxBlobBytes + 1}:                                 TooLarge,
-		{Name: "f"}: InvalidArgument,
-		{Name: "f", Offset: math.MaxUint64, Length: 2}: InvalidArgument,
-		{Mode: ReadManifest, Name: "a/"}:               InvalidArgument,
-		{Mode: 200, Name: "f", Length: 1}:              InvalidArgument,
+	newRanges := func(length uint64, ranges ...rangeset.Range) ReadRequest {
+		return ReadRequest{Mode: ReadRanges, Name: "f", Length: length, Ranges: ranges}
+	}
+	for _, testCase := range []struct {
+		request  ReadRequest
+		expected error
+	}{
+		{ReadRequest{Epoch: sampleFile.Epoch, Name: "f", Offset: 5, Length: record.MaxBlobBytes}, nil},
+		{ReadRequest{Mode: ReadCheck, Name: "f", Length: record.MaxOffset}, nil},
+		{ReadRequest{Mode: ReadManifest, Name: "a/b"}, nil},
+		{ReadRequest{Name: "f", Length: record.MaxBlobBytes + 1}, TooLarge},
+		{ReadRequest{Name: "f"}, InvalidArgument},
+		{ReadRequest{Name: "f", Offset: math.MaxUint64, Length: 2}, InvalidArgument},
+		{ReadRequest{Mode: ReadManifest, Name: "a/"}, InvalidArgument},
+		{ReadRequest{Mode: 200, Name: "f", Length: 1}, InvalidArgument},
+		{newRanges(0), InvalidArgument},
+		{newRanges(3, rangeset.Range{End: 2}), InvalidArgument},
+		{newRanges(2, rangeset.Range{End: 2}, rangeset.Range{}), InvalidArgument},
+		{newRanges(record.MaxBlobBytes+1, rangeset.Range{End: record.MaxBlobBytes + 1}), TooLarge},
+		{newRanges(MaxReadRanges+1, slices.Repeat([]rangeset.Range{{End: 1}}, MaxReadRanges+1)...), TooLarge},
 	} {
 		var actual ReadRequest
-		if err := actual.Decode(request.Append(nil)); !errors.Is(err, expected) || actual != request {
-			t.Errorf("Decode = %+v, %v; expected %+v, %v", actual, err, request, expected)
+		if err := actual.Decode(testCase.request.Append(nil)); !errors.Is(err, testCase.expected) || !reflect.DeepEqual(actual, testCase.request) {
+			t.Errorf("Decode = %+v, %v; expected %+v, %v", actual, err, testCase.request, testCase.expected)
+		}
+	}
+}
+
+func TestRandomRangesSurviveTheirEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var actual ReadRequest
+		expected := ReadRequest{Mode: ReadRanges, Name: "f"}
+		for range 1 + random.IntN(MaxReadRanges) {
+			start, length := random.Uint64N(1<<random.IntN(40)), 1+random.Uint64N(1<<random.IntN(15))
+			expected.Ranges = append(expected.Ranges, rangeset.Range{Start: start, End: start + length})
+			expected.Length += length
+		}
+		encoded := expected.Append(nil)
+		if err := actual.Decode(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("Decode = %+v, %v; expected %+v", actual, err, expected)
+		}
+		if length := random.IntN(len(encoded)); actual.Decode(encoded[:length]) == nil {
+			t.Fatalf("the first %d of %d bytes decode", length, len(encoded))
 		}
 	}
 }
@@ -134,7 +167,7 @@ func FuzzDecodeWriteRequest(f *testing.F) {
 }
 
 // fuzzRoundTrip checks that every body that decodes has an equivalent encoding.
-func fuzzRoundTrip[Message comparable, Pointer interface {
+func fuzzRoundTrip[Message any, Pointer interface {
 	*Message
 	Append([]byte) []byte
 	Decode([]byte) error
@@ -145,13 +178,14 @@ func fuzzRoundTrip[Message comparable, Pointer interface {
 		if Pointer(&expected).Decode(body) != nil {
 			return
 		}
-		if err := Pointer(&actual).Decode(Pointer(&expected).Append(nil)); err != nil || actual != expected {
+		if err := Pointer(&actual).Decode(Pointer(&expected).Append(nil)); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("round trip = %+v, %v; expected %+v", actual, err, expected)
 		}
 	})
 }
 
 func FuzzDecodeReadRequest(f *testing.F) {
+	f.Add((&ReadRequest{Mode: ReadRanges, Name: "f", Length: 3, Ranges: []rangeset.Range{{End: 1}, {Start: 7, End: 9}}}).Append(nil))
 	fuzzRoundTrip(f, &ReadRequest{Epoch: sampleFile.Epoch, Name: sampleFile.String(), Offset: 1, Length: 2})
 }
 
