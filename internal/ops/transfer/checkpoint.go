@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/filelock"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -161,7 +162,7 @@ func LockStateFile(path string) (unlock func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lockFile(file); errors.Is(err, errLocked) {
+	if err := filelock.Lock(file); errors.Is(err, filelock.ErrLocked) {
 		file.Close()
 		return nil, protocol.Errorf(protocol.Unavailable, "%v %q", err, file.Name())
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/rivenmoor/chainstore/internal/base/filelock"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -133,7 +134,7 @@ func (d *destination) replaceEmptyFile(source *partialFile, target string, expec
 	}
 	defer file.Close()
 	// The lock excludes another download to the same file.
-	isLocked := errors.Is(lockFile(file), errLocked)
+	isLocked := errors.Is(filelock.Lock(file), filelock.ErrLocked)
 	writers := probeWriters(file)
 	current, err := d.Lstat(target)
 	if err != nil {

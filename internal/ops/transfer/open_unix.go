@@ -46,15 +46,6 @@ func openChild(parent *os.File, name string, isDirectory bool) (*os.File, error)
 	return nil, &os.PathError{Op: "open", Path: formatChildPath(parent, name), Err: err}
 }
 
-// lockFile takes an exclusive lock until file is closed. It fails with errLocked instead of waiting.
-func lockFile(file *os.File) error {
-	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return errLocked
-	}
-	return err
-}
-
 // isPrivate reports whether file belongs to this user and has one name.
 func isPrivate(file *os.File) bool {
 	var status unix.Stat_t

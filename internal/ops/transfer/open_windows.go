@@ -3,7 +3,6 @@ package transfer
 import (
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"strings"
 	"time"
@@ -63,17 +62,6 @@ func openShared(path string, access, flags uint32) (*os.File, error) {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(handle), path), nil
-}
-
-// lockFile takes an exclusive lock until file is closed. It fails with errLocked instead of waiting.
-func lockFile(file *os.File) error {
-	// A lock is mandatory, so it covers one byte beyond any content.
-	offset := windows.Overlapped{OffsetHigh: math.MaxInt32}
-	err := windows.LockFileEx(windows.Handle(file.Fd()), windows.LOCKFILE_EXCLUSIVE_LOCK|windows.LOCKFILE_FAIL_IMMEDIATELY, 0, 1, 0, &offset)
-	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
-		return errLocked
-	}
-	return err
 }
 
 // isPrivate reports whether file has one name. Its owner does not matter, because a file

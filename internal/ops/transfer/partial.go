@@ -17,13 +17,12 @@ import (
 	"syscall"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/filelock"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // minResumableBytes is the least data for which a failed download keeps its partial file.
 const minResumableBytes = 1 << 20
-
-var errLocked = errors.New("another process has locked the file")
 
 var partialNamePattern = regexp.MustCompile(`^\.chainstore-[0-9a-f]{32}\.partial$`)
 
@@ -143,8 +142,8 @@ func openPrivateFile(root *os.Root, path string) *os.File {
 		return nil
 	}
 	// Where locks are unsupported, only the creator uses the file.
-	err = lockFile(file)
-	isLocked := err == nil || isNew && !errors.Is(err, errLocked)
+	err = filelock.Lock(file)
+	isLocked := err == nil || isNew && !errors.Is(err, filelock.ErrLocked)
 	// The previous holder of the lock may have renamed the file to its final name.
 	opened, openedError := file.Stat()
 	named, namedError := root.Lstat(path)
