@@ -91,7 +91,7 @@ func TestScanSearchesForCopiesOutsideWindow(t *testing.T) {
 		defer merger.Close()
 		scanTwice := func() (released []ordering.Record) {
 			for range 2 {
-				m.requireSuccess(scanner.scan(t.Context(), merger))
+				m.requireSuccess(scanner.scan(t.Context(), merger, merger.Add))
 				m.requireSuccess(merger.Advance(t.Context(), func(r ordering.Record) error {
 					released = append(released, r)
 					return nil

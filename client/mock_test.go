@@ -62,8 +62,11 @@ type mockChain struct {
 	entries    []record.Entry
 	payloads   [][]byte
 	// writes holds every write request that arrived.
-	writes    []protocol.WriteRequest
-	readBytes uint64
+	writes           []protocol.WriteRequest
+	readBytes        uint64
+	listedChunkCount int
+	// hasWaivedLoss marks every listing.
+	hasWaivedLoss bool
 	// intercept may be nil. It runs on a request's own task and may block or refuse it.
 	intercept func(requestType protocol.Type) error
 	// alterResponse may be nil. It changes the body of a binary response.
@@ -452,6 +455,7 @@ func (s *mockServer) serveList(request *transport.Request) ([]byte, error) {
 		isNameListed := strings.HasPrefix(e.Name, query.Name) && e.Name > query.After
 		switch {
 		case query.Kind == protocol.QueryChunks && isChunk(&e) && e.Name == query.Name && e.Range().Overlaps(query.Range):
+			s.chain.listedChunkCount++
 			entries = append(entries, e)
 		case query.Kind == protocol.QueryFiles && isChunk(&e) && isNameListed:
 			entries = append(entries, record.Entry{Record: record.Record{Name: e.Name, Length: e.Range().End}})
@@ -463,7 +467,7 @@ func (s *mockServer) serveList(request *transport.Request) ([]byte, error) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Offset, b.Offset), cmp.Compare(b.Length, a.Length))
 	})
 	entries = slices.CompactFunc(entries, func(a, b record.Entry) bool { return a.Name == b.Name && a.Offset == b.Offset })
-	return (&protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)]}).Append(nil), nil
+	return (&protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)], HasUnidentifiedLoss: s.chain.hasWaivedLoss}).Append(nil), nil
 }
 
 // interceptWrites returns an intercept function that calls action for each write.

@@ -1,58 +1,96 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/assembly"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const positionVersion = 1
+const (
+	// A position has blobPositionVersion, which every release reads, until it has a frame.
+	blobPositionVersion   = 1
+	streamPositionVersion = 2
+	// assumedPartBytes stands for the size of the parts that a resumed scanner does not list again.
+	assumedPartBytes = 1 << 10
+)
 
-// Position is the set of a prefix's blobs that a reader has processed. No single offset or time
+// Position is the set of a prefix's blobs and frames that a reader has processed. No single offset or time
 // could describe it: a blob may appear in any chain, in an old hole, or with an earlier time.
-// Its JSON has one range for each file, and one more for each hole or duplicate.
+// Its JSON has one range for each file, one more for each hole or duplicate, and each stream writer's numbers.
 // The zero value is the start of a stream. It is not safe for concurrent use.
 type Position struct {
 	// files has ranges in any order.
 	files map[string][]rangeset.Range
+	// blobSpans has, by file, a range that covers the processed chunks that are no parts of a stream.
+	blobSpans map[string]rangeset.Range
+	writers   assembly.Progress
 }
 
-// Add records blob, which Cat has returned, as processed.
+// Add records blob, which Cat has returned, as processed. A split frame counts with its last Blob.
 func (p *Position) Add(blob Blob) {
 	if p.files == nil {
 		p.files = map[string][]rangeset.Range{}
+		p.blobSpans = map[string]rangeset.Range{}
 	}
-	ranges := p.files[blob.File]
+	if blob.group == nil {
+		chunk := rangeset.Range{Start: uint64(blob.Offset), End: uint64(blob.Offset) + uint64(len(blob.Data))}
+		span := cmp.Or(p.blobSpans[blob.File], chunk)
+		p.blobSpans[blob.File] = rangeset.Range{Start: min(span.Start, chunk.Start), End: max(span.End, chunk.End)}
+		p.addRange(blob.File, chunk)
+	} else if blob.Remaining == 0 {
+		p.writers.Add(blob.group, blob.frameIndex, func(r *ordering.Record) {
+			p.addRange(r.File, rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
+		})
+	}
+}
+
+func (p *Position) addRange(file string, chunk rangeset.Range) {
+	ranges := p.files[file]
 	if len(ranges) == cap(ranges) {
 		ranges = rangeset.Collect(ranges)
 		ranges = slices.Grow(ranges, len(ranges)+1)
 	}
-	p.files[blob.File] = append(ranges, rangeset.Range{Start: uint64(blob.Offset), End: uint64(blob.Offset) + uint64(len(blob.Data))})
+	p.files[file] = append(ranges, chunk)
 }
 
-// copyRanges returns sets that share no memory with p.
-func (p Position) copyRanges() map[string]rangeset.Set {
+type encodedPosition struct {
+	Version   int                       `json:"version"`
+	Files     map[string]rangeset.Set   `json:"files"`
+	BlobSpans map[string]rangeset.Range `json:"blob_spans,omitempty"`
+	Writers   assembly.Progress         `json:"writers,omitzero"`
+}
+
+func selectPositionVersion(writers assembly.Progress) int {
+	if writers.IsZero() {
+		return blobPositionVersion
+	}
+	return streamPositionVersion
+}
+
+// encode returns a value that shares no memory with p.
+func (p Position) encode() encodedPosition {
 	files := map[string]rangeset.Set{}
 	for file, ranges := range p.files {
 		files[file] = rangeset.Collect(slices.Clone(ranges))
 	}
-	return files
-}
-
-type encodedPosition struct {
-	Version int                     `json:"version"`
-	Files   map[string]rangeset.Set `json:"files"`
+	return encodedPosition{selectPositionVersion(p.writers), files, maps.Clone(p.blobSpans), p.writers.Clone()}
 }
 
 // MarshalJSON implements json.Marshaler.
 func (p Position) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedPosition{positionVersion, p.copyRanges()})
+	encoded := p.encode()
+	if encoded.Version == blobPositionVersion {
+		encoded.BlobSpans = nil
+	}
+	return json.Marshal(encoded)
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -61,32 +99,38 @@ func (p *Position) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &encoded); err != nil {
 		return protocol.Errorf(ErrInvalidArgument, "decode position: %v", err)
 	}
-	if encoded.Version != positionVersion {
-		return protocol.Errorf(ErrInvalidArgument, "position has version %d, expected %d", encoded.Version, positionVersion)
+	if expected := selectPositionVersion(encoded.Writers); encoded.Version != expected {
+		return protocol.Errorf(ErrInvalidArgument, "position has version %d, expected %d", encoded.Version, expected)
 	}
-	files := map[string][]rangeset.Range{}
+	decoded := Position{files: map[string][]rangeset.Range{}, blobSpans: map[string]rangeset.Range{}, writers: encoded.Writers}
 	for file, ranges := range encoded.Files {
 		for _, r := range ranges {
 			if err := protocol.ValidateRange(r.Start, r.Length()); err != nil {
 				return err
 			}
 		}
-		files[file] = ranges
+		decoded.files[file] = ranges
+		if encoded.Version == blobPositionVersion {
+			decoded.blobSpans[file] = rangeset.Range{End: record.MaxOffset}
+		} else if span := encoded.BlobSpans[file]; !span.IsEmpty() {
+			decoded.blobSpans[file] = span
+		}
 	}
-	p.files = files
+	*p = decoded
 	return nil
 }
 
-// restorePosition leaves s and merger as if they had released exactly the blobs in processed.
-// The merger then drops every other copy of those, whenever it becomes visible.
-func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Merger, processed map[string]rangeset.Set) error {
-	for _, file := range slices.Sorted(maps.Keys(processed)) {
+// restorePosition leaves s and merger as if they had released exactly the blobs of start. The merger then drops
+// every other copy of those, whenever it becomes visible. A stream writer's numbers do that for its parts.
+func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Merger, start *encodedPosition) error {
+	for _, file := range slices.Sorted(maps.Keys(start.Files)) {
 		if prefix, _ := record.SplitFileName(file); prefix != s.prefix {
 			return protocol.Errorf(ErrInvalidArgument, "position contains the file %.1100q, expected only files of prefix %q", file, s.prefix)
 		}
-		s.scanned[file] = scannedChunks{ranges: processed[file]}
+		ranges := start.Files[file]
+		s.scanned[file] = scannedChunks{ranges, ranges.Subtract(rangeset.Set{start.BlobSpans[file]}).Length() / assumedPartBytes}
 	}
-	err := s.listScannedRecords(ctx, func(r ordering.Record) error {
+	err := s.listScannedBlobs(ctx, start.BlobSpans, func(r ordering.Record) error {
 		chunks := s.scanned[r.File]
 		chunks.chunkCount++
 		s.scanned[r.File] = chunks

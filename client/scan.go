@@ -72,9 +72,9 @@ func newPrefixScanner(c *Client, prefix string) *prefixScanner {
 	return &prefixScanner{client: c, prefix: prefix, scanned: map[string]scannedChunks{}}
 }
 
-// scan gives merger at least the chunks that were visible when it began and that no
-// earlier scan found.
-func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger) error {
+// scan passes to add, one call at a time, at least the chunks that were visible when it began and that no
+// earlier scan found. It then lets merger decide which of those that it got are copies.
+func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger, add func(ordering.Record) error) error {
 	gaps, err := s.listGaps(ctx)
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger) error
 			return nil
 		}
 		found[r.File] = found[r.File].addChunk(rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
-		return s.addRecord(merger, r)
+		return add(r)
 	})
 	if err == nil {
 		err = s.addKeyCopies(ctx, merger)
@@ -163,22 +163,26 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 // listEarlierScans lists everything again. That takes a blob that became visible a whole
 // deduplication window after its successor.
 func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.Merger) error {
-	return s.listScannedRecords(ctx, func(r ordering.Record) error {
+	spans := map[string]rangeset.Range{}
+	for file := range s.scanned {
+		spans[file] = rangeset.Range{End: math.MaxUint64}
+	}
+	return s.listScannedBlobs(ctx, spans, func(r ordering.Record) error {
 		merger.MarkEarlier(r)
 		return nil
 	})
 }
 
-// listScannedRecords calls consume, one call at a time, for the chunks in s.scanned.
-func (s *prefixScanner) listScannedRecords(ctx context.Context, consume func(ordering.Record) error) (err error) {
+// listScannedBlobs calls consume, one call at a time, for the chunks of s.scanned in spans that are no parts of a stream.
+func (s *prefixScanner) listScannedBlobs(ctx context.Context, spans map[string]rangeset.Range, consume func(ordering.Record) error) (err error) {
 	var parts []fileRange
-	for _, file := range slices.Sorted(maps.Keys(s.scanned)) {
-		if parts, err = appendFileRanges(parts, file, s.scanned[file].ranges.Bridge(math.MaxUint64)); err != nil {
+	for _, file := range slices.Sorted(maps.Keys(spans)) {
+		if parts, err = appendFileRanges(parts, file, s.scanned[file].ranges.Bridge(math.MaxUint64).Intersect(rangeset.Set{spans[file]})); err != nil {
 			return err
 		}
 	}
 	return s.listRecords(ctx, parts, func(r ordering.Record) error {
-		if s.hasScanned(&r) {
+		if s.hasScanned(&r) && !r.IsPart() {
 			return consume(r)
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ const (
 type catCommand struct {
 	Prefix       string  `arg:"" help:"Exact prefix."`
 	Follow       bool    `short:"f" help:"Wait for new blobs until interrupted. A writer's concurrent appends may come in commit order."`
+	Framed       bool    `help:"Write each blob or frame after its length as 8 little-endian bytes."`
 	PositionFile *string `placeholder:"PATH" help:"Record the written blobs in this file, and omit those that it has. SIGKILL repeats the last second's blobs."`
 	incompleteFlag
 	timeFlags
@@ -47,6 +49,9 @@ func (c *catCommand) Run(env *environment) error {
 	positionPath, err := readOptionalFlag("--position-file", c.PositionFile)
 	if err != nil {
 		return err
+	}
+	if c.Framed && c.JSON {
+		return protocol.Errorf(protocol.InvalidArgument, "--framed and --json exclude each other")
 	}
 	if c.AllowIncomplete {
 		env = env.withLossWarning()
@@ -67,10 +72,18 @@ func (c *catCommand) Run(env *environment) error {
 	}
 	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
 	output := newBlobOutput(env.stdout, c.JSON, c.Follow, positionPath)
+	output.isFramed = c.Framed
+	// Blobs in a pipe count as read.
+	if positionPath == "" {
+		enlargePipe(env.stdout)
+	}
 	if err := output.loadPosition(); err != nil {
 		return err
 	}
-	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position)}
+	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position), client.ReuseData()}
+	if !c.JSON {
+		options = append(options, client.SplitFrames())
+	}
 	if c.AllowIncomplete {
 		options = append(options, client.AllowIncomplete())
 	}
@@ -134,8 +147,11 @@ func handleHangup(ctx context.Context) (context.Context, context.CancelFunc) {
 type blobOutput struct {
 	stdout io.Writer
 	// storedFile is stdout if that is a regular file, or else nil.
-	storedFile           *os.File
-	isJSON, isUnbuffered bool
+	storedFile                     *os.File
+	isJSON, isFramed, isUnbuffered bool
+	// isInFrame is true while the rest of a split frame is missing.
+	isInFrame bool
+	header    [frameHeaderBytes]byte
 	// positionPath is empty without a position file.
 	positionPath string
 
@@ -242,11 +258,24 @@ func (o *blobOutput) writeBlob(blob client.Blob) error {
 		}
 		data = line.Bytes()
 	}
-	if o.positionPath != "" {
-		o.unwritten = append(o.unwritten, unwrittenBlob{blob, o.writtenBytes + int64(o.buffered.Buffered()+len(data))})
+	var header []byte
+	if o.isFramed && !o.isInFrame {
+		header = binary.LittleEndian.AppendUint64(o.header[:0], uint64(len(data))+uint64(blob.Remaining))
 	}
-	if _, err := o.buffered.Write(data); err != nil || !o.isUnbuffered {
+	o.isInFrame = blob.Remaining > 0
+	if o.positionPath != "" && !o.isInFrame {
+		o.unwritten = append(o.unwritten, unwrittenBlob{blob, o.writtenBytes + int64(o.buffered.Buffered()+len(header)+len(data))})
+	}
+	_, _ = o.buffered.Write(header) // The next call repeats its error.
+	if _, err := o.buffered.Write(data); err != nil {
 		return err
+	}
+	if len(data) == 0 && o.buffered.Buffered() == 0 {
+		_, err := o.Write(nil) // An empty frame is complete without a flush.
+		return err
+	}
+	if !o.isUnbuffered || blob.HasReadySuccessor {
+		return nil
 	}
 	return o.buffered.Flush()
 }

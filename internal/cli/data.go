@@ -12,6 +12,7 @@ import (
 
 type dataCommands struct {
 	Append  appendCommand  `cmd:"" group:"Blobs" help:"Append a file or stdin as one blob, and print the receipt."`
+	Stream  streamCommand  `cmd:"" group:"Blobs" help:"Store stdin as frames in order, and print each one's receipts."`
 	Read    readCommand    `cmd:"" group:"Blobs" help:"Write a range of a file to stdout."`
 	Reserve reserveCommand `cmd:"" group:"Blobs" help:"Reserve a range for later writes, and print the receipt."`
 	Write   writeCommand   `cmd:"" group:"Blobs" help:"Write a file or stdin once into a reserved range."`

@@ -8,7 +8,7 @@ var _ = registerMutants([]mutant{
 		{"client/ordering/merger.go", "r.SortUnixNanos > limitUnixNanos", "false && r.SortUnixNanos > limitUnixNanos"},
 	}},
 	{"R4", "Cat ends before its deferred blobs", testID{"client", "TestCatReturnsAnAcknowledgedBlobWhileOlderOnesAppear"}, []edit{
-		{"../client/cat.go", "!merger.HasDeferred()", "true"},
+		{"../client/catreader.go", "!r.merger.HasDeferred()", "true"},
 	}},
 	{"R4", "Cat ends with a gap", testID{"client", "TestCatHasNoGapWhileSequentialWritersAppend"}, []edit{
 		{"client/ordering/merger.go", "max(earliestPending, m.deferredUnixNanos)", "max(earliestPending, math.MaxInt64)"},

@@ -5,10 +5,13 @@ import (
 	"slices"
 )
 
-// runBufferEntries is the number of entries that one read or write transfers.
-const runBufferEntries = 256
+// One write transfers runBufferEntries, and one read up to runBufferBytes.
+const (
+	runBufferEntries = 256
+	runBufferBytes   = 20 << 10
+)
 
-// Format encodes entries in SizeBytes each.
+// Format encodes entries in up to SizeBytes each, which is at most 255.
 type Format[T any] struct {
 	SizeBytes int
 	Append    func(data []byte, entry *T) []byte
@@ -50,7 +53,10 @@ func (s *Sorter[T]) writeRun() {
 	for entries := range slices.Chunk(s.entries, runBufferEntries) {
 		data = data[:0]
 		for index := range entries {
-			data = s.format.Append(data, &entries[index])
+			// Each entry follows its length.
+			start := len(data)
+			data = s.format.Append(append(data, 0), &entries[index])
+			data[start] = byte(len(data) - start - 1)
 		}
 		s.writeAt(data, s.sizeBytes)
 		s.sizeBytes += int64(len(data))
@@ -106,19 +112,22 @@ type run[T any] struct {
 
 // advanceRun replaces r.head, and returns false at the end and after a failure.
 func (s *Sorter[T]) advanceRun(r *run[T]) bool {
-	if len(r.unread) == 0 && r.offset < r.end {
+	if len(r.unread) <= s.format.SizeBytes && r.offset < r.end {
 		if r.buffer == nil {
-			r.buffer = make([]byte, runBufferEntries*s.format.SizeBytes)
+			r.buffer = make([]byte, runBufferBytes)
 		}
-		r.unread = r.buffer[:min(int64(len(r.buffer)), r.end-r.offset)]
-		s.readAt(r.unread, r.offset)
-		r.offset += int64(len(r.unread))
+		keptBytes := copy(r.buffer, r.unread)
+		added := r.buffer[keptBytes:][:min(int64(len(r.buffer)-keptBytes), r.end-r.offset)]
+		s.readAt(added, r.offset)
+		r.offset += int64(len(added))
+		r.unread = r.buffer[:keptBytes+len(added)]
 	}
 	if len(r.unread) == 0 || s.err != nil {
 		return false
 	}
-	r.head = s.format.Decode(r.unread[:s.format.SizeBytes])
-	r.unread = r.unread[s.format.SizeBytes:]
+	end := 1 + int(r.unread[0])
+	r.head = s.format.Decode(r.unread[1:end])
+	r.unread = r.unread[end:]
 	return true
 }
 

@@ -99,7 +99,7 @@ func (m *Merger) Add(r Record) error {
 			return m.keyed.Err()
 		}
 		m.keyed.Set(key, encodeKeyTime(&r))
-	} else {
+	} else if !r.IsPart() {
 		if m.recent[r.identity()] || m.older[r.identity()] {
 			return nil
 		}
@@ -184,7 +184,7 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 			hasReleasedWriter = true
 		}
 		r := source.Pop()
-		if source == found && m.checkCopy(&r) || !r.hasKey() && r.identity() == last.identity() {
+		if source == found && m.checkCopy(&r) || !r.hasKey() && !r.IsPart() && r.identity() == last.identity() {
 			continue
 		}
 		if isLastReleased && r.Request.Writer == last.Request.Writer {
@@ -221,7 +221,7 @@ func (m *Merger) checkCopy(r *Record) bool {
 
 // rememberBlob adds a released blob to the window.
 func (m *Merger) rememberBlob(r *Record) {
-	if r.hasKey() {
+	if r.hasKey() || r.IsPart() {
 		return
 	}
 	if len(m.recent) >= m.memoryLimit {

@@ -159,7 +159,7 @@ func TestMemoryLimitDoesNotChangeStream(t *testing.T) {
 func TestRecordFormatKeepsEveryField(t *testing.T) {
 	format := newRecordFormat()
 	for _, file := range []string{"a", "b", "a"} {
-		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, record.RequestID{Writer: record.Digest{1, 15: 2}, Sequence: 1 << 50}, record.Digest{3, 15: 4}, -5, -6}
+		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, record.RequestID{Writer: record.Digest{1, 15: 2}, Sequence: 1 << 50}, record.Digest{3, 15: 4}, strings.Repeat("a", record.MaxAttributeBytes), -5, -6}
 		if data := format.Append(nil, &expected); len(data) != format.SizeBytes || format.Decode(data) != expected {
 			t.Errorf("%d bytes decode to %+v, expected %d bytes and %+v", len(data), format.Decode(data), format.SizeBytes, expected)
 		}

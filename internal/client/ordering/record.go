@@ -18,6 +18,8 @@ type Record struct {
 	Checksum checksum.Sum
 	Request  record.RequestID
 	Key      record.Digest
+	// Attributes are empty, or the encoded record.Part.
+	Attributes string
 	// UnixNanos is the time that the head stored.
 	UnixNanos int64
 	// SortUnixNanos is set by a Merger. It is UnixNanos, or the time of the writer's next blob if that is earlier.
@@ -26,8 +28,11 @@ type Record struct {
 
 // NewRecord returns the record for a chunk of file.
 func NewRecord(file string, e *record.Entry) Record {
-	return Record{File: file, Offset: e.Offset, Length: e.Length, Checksum: e.Checksum, Request: e.Request, Key: e.Key, UnixNanos: e.UnixNanos}
+	return Record{File: file, Offset: e.Offset, Length: e.Length, Checksum: e.Checksum, Request: e.Request, Key: e.Key, Attributes: string(e.Attributes), UnixNanos: e.UnixNanos}
 }
+
+// IsPart reports whether r is a part of a stream. A Merger orders all of its copies, the earliest first, and drops none.
+func (r *Record) IsPart() bool { return r.Attributes != "" }
 
 func (r *Record) hasKey() bool { return r.Key != record.Digest{} }
 
@@ -87,7 +92,7 @@ func newRecordFormat() spill.Format[Record] {
 	var files []string
 	fileIndexes := map[string]uint32{}
 	return spill.Format[Record]{
-		SizeBytes: 2*4 + 5*8 + 2*digestBytes,
+		SizeBytes: 2*4 + 5*8 + 2*digestBytes + record.MaxAttributeBytes,
 		Append: func(data []byte, r *Record) []byte {
 			fileIndex, isKnown := fileIndexes[r.File]
 			if !isKnown {
@@ -99,7 +104,7 @@ func newRecordFormat() spill.Format[Record] {
 			for _, field := range [...]uint64{r.Offset, uint64(r.Checksum), r.Request.Sequence, uint64(r.UnixNanos), uint64(r.SortUnixNanos)} {
 				data = codec.AppendUint64(data, field)
 			}
-			return append(append(data, r.Request.Writer[:]...), r.Key[:]...)
+			return append(append(append(data, r.Request.Writer[:]...), r.Key[:]...), r.Attributes...)
 		},
 		Decode: func(data []byte) (r Record) {
 			d := codec.NewDecoder(data)
@@ -112,6 +117,7 @@ func newRecordFormat() spill.Format[Record] {
 			r.SortUnixNanos = int64(d.ReadUint64())
 			r.Request.Writer = record.Digest(d.Remaining())
 			r.Key = record.Digest(d.Remaining()[digestBytes:])
+			r.Attributes = string(d.Remaining()[2*digestBytes:])
 			return r
 		},
 	}

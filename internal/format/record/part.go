@@ -12,8 +12,10 @@ package record
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 )
 
 const (
@@ -112,4 +114,32 @@ func readFrameRuns(decoder *codec.Decoder, payloadBytes uint64) (runs []FrameRun
 		decoder.Fail(fmt.Errorf("the frames have %d bytes, and the payload has %d", frameBytes, payloadBytes))
 	}
 	return runs
+}
+
+// CountFrames returns the number of frames that end in p.
+func (p *Part) CountFrames() (count uint64) {
+	if len(p.Frames) == 0 && !p.Continues {
+		return 1
+	}
+	for _, run := range p.Frames {
+		count += uint64(run.Count)
+	}
+	return count
+}
+
+// LocateFrames yields the index of each of p.Frames, and its range in the payload.
+func (p *Part) LocateFrames() iter.Seq2[uint64, rangeset.Range] {
+	return func(yield func(uint64, rangeset.Range) bool) {
+		var index uint64
+		var frame rangeset.Range
+		for _, run := range p.Frames {
+			for range run.Count {
+				frame = rangeset.Range{Start: frame.End, End: frame.End + uint64(run.Length)}
+				if !yield(index, frame) {
+					return
+				}
+				index++
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
+	"io"
 	"net/http"
 	"time"
 
@@ -30,7 +31,7 @@ func (h *handler) readBlobs(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.LowMemory()}
+	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.LowMemory(), client.SplitFrames(), client.ReuseData()}
 	switch value := x.query.Get("allow_incomplete"); {
 	case value == "true":
 		options = append(options, client.AllowIncomplete())
@@ -42,11 +43,12 @@ func (h *handler) readBlobs(x *exchange) error {
 	}
 	x.Header.Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(x, blobStreamBufferBytes)
+	lines := blobLineWriter{output: output}
 	for blob, err := range h.BulkClient.Cat(x.Context, x.Name, options...) {
 		if err != nil || x.Request.Method == http.MethodHead {
 			return frontend.ClassifyReadError(err)
 		}
-		if err := writeBlobLine(output, blob); err != nil {
+		if err := lines.writeBlob(blob); err != nil {
 			return err
 		}
 	}
@@ -61,20 +63,32 @@ func (x *exchange) findQueryValue(name string) *string {
 	return new(x.query.Get(name))
 }
 
-// writeBlobLine writes the JSON of blob without holding its encoded data in memory.
-func writeBlobLine(output *bufio.Writer, blob client.Blob) error {
+// blobLineWriter writes the JSON of each blob or frame without holding its encoded data in memory.
+type blobLineWriter struct {
+	output *bufio.Writer
+	// encoder is nil between lines.
+	encoder io.WriteCloser
+}
+
+// writeBlob ends the line unless the frame of blob continues.
+func (w *blobLineWriter) writeBlob(blob client.Blob) error {
 	const lineEnd = `"}`
 	data := blob.Data
-	blob.Data = []byte{}
-	line, err := json.Marshal(blob) // It ends with the empty string of Data.
-	if err != nil {
+	if w.encoder == nil {
+		blob.Data = []byte{}
+		line, err := json.Marshal(blob) // It ends with the empty string of Data.
+		if err != nil {
+			return err
+		}
+		// A bufio.Writer repeats its first error, so only the last writes are checked.
+		_, _ = w.output.Write(line[:len(line)-len(lineEnd)])
+		w.encoder = base64.NewEncoder(base64.StdEncoding, w.output)
+	}
+	if _, err := w.encoder.Write(data); err != nil || blob.Remaining > 0 {
 		return err
 	}
-	// A bufio.Writer repeats its first error, so only the last writes are checked.
-	_, _ = output.Write(line[:len(line)-len(lineEnd)])
-	encoder := base64.NewEncoder(base64.StdEncoding, output)
-	_, _ = encoder.Write(data)
-	closeError := encoder.Close()
-	_, err = output.WriteString(lineEnd + "\n")
+	closeError := w.encoder.Close()
+	w.encoder = nil
+	_, err := w.output.WriteString(lineEnd + "\n")
 	return cmp.Or(closeError, err)
 }

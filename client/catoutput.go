@@ -1,0 +1,271 @@
+package client
+
+// This file fetches the bytes that Cat returns.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/assembly"
+	"github.com/rivenmoor/chainstore/internal/client/ordering"
+)
+
+const (
+	// catBatchBlobs bounds the records of a batch, whose bytes are bounded by maxPieceBytes.
+	catBatchBlobs = 4096
+	// Up to catDepth batches of the largest size are in flight, or about twice as many of those that were
+	// built for a smaller window. Each has up to catBatchConcurrency requests.
+	catDepth            = 8
+	catBatchConcurrency = 16
+)
+
+// fetchedRecord is a blob, or a part of a stream, on its way to the caller of Cat.
+type fetchedRecord struct {
+	ordering.Record
+	// group is nil for a blob. remainingBytes of its frame follow this part.
+	group          *assembly.Group
+	remainingBytes uint64
+	data           []byte
+}
+
+// fetchedBatch has verified records, whose data is in buffers.
+type fetchedBatch struct {
+	records []fetchedRecord
+	buffers []*buffer.Buffer
+}
+
+// catOutput emits the selected blobs and frames in the order in which they are added, and fetches
+// them ahead in batches. The owner stops at the first error and must end with close.
+type catOutput struct {
+	client   *Client
+	settings *catOptions
+	emit     func(Blob) error
+	batches  *pipeline[fetchedBatch]
+	// pendingSizes has the share of the window of each batch in flight.
+	pendingSizes []int
+	// batch has sizeBytes, and is submitted before it exceeds limitBytes.
+	batch                 []fetchedRecord
+	sizeBytes, limitBytes uint64
+	// isSpread is true for a backlog of several batches, which all members serve. New blobs are visible at the tail first.
+	isSpread bool
+	// frame has the earlier parts of a frame that is returned whole.
+	frame []byte
+}
+
+func (c *Client) newCatOutput(ctx context.Context, settings *catOptions, emit func(Blob) error) *catOutput {
+	o := &catOutput{client: c, settings: settings, emit: emit}
+	o.batches = newPipeline(ctx, c.runtime, 2*settings.depth-1, o.emitBatch)
+	o.limitBytes = o.selectLimit()
+	return o
+}
+
+func (o *catOutput) selectLimit() uint64 {
+	return uint64(o.client.downloads.selectPieceBytes(o.settings.depth, minPieceBytes, maxPieceBytes))
+}
+
+func (o *catOutput) isSelected(r *ordering.Record) bool {
+	return o.settings.times.Contains(time.Unix(0, r.UnixNanos))
+}
+
+func (o *catOutput) addBlob(r ordering.Record) error {
+	if !o.isSelected(&r) {
+		return o.client.checkDelivery(o.batches.ctx)
+	}
+	return o.addRecord(fetchedRecord{Record: r})
+}
+
+// addGroup selects frames by the time of their first part.
+func (o *catOutput) addGroup(group *assembly.Group) error {
+	if !o.isSelected(&group.Parts[0]) {
+		return o.client.checkDelivery(o.batches.ctx)
+	}
+	remainingBytes := measureParts(group)
+	for _, part := range group.Parts {
+		remainingBytes -= part.Length
+		if err := o.addRecord(fetchedRecord{Record: part, group: group, remainingBytes: remainingBytes}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func measureParts(group *assembly.Group) (sizeBytes uint64) {
+	for index := range group.Parts {
+		sizeBytes += group.Parts[index].Length
+	}
+	return sizeBytes
+}
+
+func (o *catOutput) addRecord(r fetchedRecord) (err error) {
+	if len(o.batch) == catBatchBlobs || len(o.batch) > 0 && o.sizeBytes+r.Length > o.limitBytes {
+		o.isSpread = true
+		err = o.submitBatch()
+	}
+	o.batch = append(o.batch, r)
+	o.sizeBytes += r.Length
+	return err
+}
+
+// flush returns once everything that was added has been emitted.
+func (o *catOutput) flush() error {
+	if len(o.batch) > 0 {
+		if err := o.submitBatch(); err != nil {
+			return err
+		}
+	}
+	o.isSpread = false
+	return o.batches.drain()
+}
+
+func (o *catOutput) close() { o.batches.close() }
+
+func (o *catOutput) submitBatch() error {
+	c := o.client
+	records, batchBytes, isSpread := o.batch, int(o.sizeBytes), o.isSpread
+	o.batch = nil
+	o.sizeBytes = 0
+	o.pendingSizes = append(o.pendingSizes, max(batchBytes, int(o.limitBytes)))
+	o.limitBytes = o.selectLimit()
+	err := o.batches.submit(func(ctx context.Context) (batch fetchedBatch, err error) {
+		err = c.downloads.measure(batchBytes, func() error {
+			batch, err = c.readBatch(ctx, records, isSpread)
+			return err
+		})
+		return batch, err
+	})
+	for err == nil && o.isWindowFull() {
+		err = o.batches.consumeUntil(len(o.batches.pending) - 1)
+	}
+	return err
+}
+
+func (o *catOutput) isWindowFull() bool {
+	pendingBytes := 0
+	for _, sizeBytes := range o.pendingSizes {
+		pendingBytes += sizeBytes
+	}
+	depth := o.settings.depth
+	return len(o.pendingSizes) >= min(minTransferDepth, depth) && pendingBytes >= min(o.client.downloads.getWindowBytes(), depth*maxPieceBytes)
+}
+
+func (o *catOutput) emitBatch(batch fetchedBatch) error {
+	o.pendingSizes = o.pendingSizes[1:]
+	for index := range batch.records {
+		if err := o.emitRecord(&batch.records[index]); err != nil {
+			return err
+		}
+	}
+	// Otherwise the blobs share the buffers, which are left to the garbage collector.
+	if o.settings.reusesData {
+		for _, piece := range batch.buffers {
+			piece.Release()
+		}
+	}
+	return nil
+}
+
+func newBlob(r *ordering.Record, data []byte) Blob {
+	return Blob{File: r.File, Offset: int64(r.Offset), Time: time.Unix(0, r.UnixNanos).UTC(), Data: data}
+}
+
+func (o *catOutput) emitRecord(r *fetchedRecord) error {
+	if r.group == nil {
+		return o.emit(newBlob(&r.Record, r.data))
+	}
+	blob := newBlob(&r.group.Parts[0], r.data)
+	blob.group = r.group
+	switch {
+	case len(r.group.Layout.Frames) > 0:
+		return o.emitPackedFrames(blob)
+	case len(r.group.Parts) == 1 || o.settings.splitsFrames:
+		blob.Remaining = int64(r.remainingBytes)
+		return o.emit(blob)
+	}
+	o.frame = append(slices.Grow(o.frame, int(r.Length+r.remainingBytes)), r.data...)
+	if r.remainingBytes > 0 {
+		return nil
+	}
+	blob.Data = slices.Clip(o.frame)
+	o.frame = o.frame[:0]
+	if !o.settings.reusesData {
+		o.frame = nil
+	}
+	return o.emit(blob)
+}
+
+// emitPackedFrames emits the frames of part that no earlier reader has processed.
+func (o *catOutput) emitPackedFrames(part Blob) error {
+	isNew := func(index uint64) bool {
+		return len(part.group.Processed) == 0 || !part.group.Processed.Contains(rangeset.Range{Start: index, End: index + 1})
+	}
+	frameCount := part.group.Layout.CountFrames()
+	for index, frame := range part.group.Layout.LocateFrames() {
+		if !isNew(index) {
+			continue
+		}
+		blob := part
+		blob.Offset += int64(frame.Start)
+		blob.Data = part.Data[frame.Start:frame.End:frame.End]
+		blob.frameIndex = index
+		blob.HasReadySuccessor = index+1 < frameCount && isNew(index+1)
+		if err := o.emit(blob); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readBatch gives records their verified data, with one request per contiguous run.
+func (c *Client) readBatch(ctx context.Context, records []fetchedRecord, isSpread bool) (fetchedBatch, error) {
+	runs := groupContiguous(records)
+	batch := fetchedBatch{records, make([]*buffer.Buffer, len(runs))}
+	return batch, runParallel(ctx, c.runtime, len(runs), catBatchConcurrency, func(ctx context.Context, runIndex int) error {
+		run := runs[runIndex]
+		first := &records[run[0]]
+		last := &records[run[len(run)-1]]
+		whole, err := parseFileRange(first.File, int64(first.Offset), int64(last.Offset+last.Length-first.Offset))
+		if err != nil {
+			return err
+		}
+		var piece *buffer.Buffer
+		if isSpread {
+			// A file's runs in packs are shorter than a stripe, and on different disks already.
+			piece, err = c.readStripe(ctx, whole, 0)
+		} else {
+			piece, err = c.readPiece(ctx, whole)
+		}
+		if err != nil {
+			return err
+		}
+		batch.buffers[runIndex] = piece
+		for _, index := range run {
+			r := &records[index]
+			r.data = slices.Clip(piece.Bytes[r.Offset-first.Offset:][:r.Length])
+			if err := verifyBlob(r.File, r.Offset, r.data, r.Checksum); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// groupContiguous partitions the indexes of records into runs without a gap in one file.
+func groupContiguous(records []fetchedRecord) (runs [][]int) {
+	indexes := make([]int, len(records))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return ordering.CompareLocations(records[a].Record, records[b].Record) })
+	start := 0
+	for end := 1; end <= len(indexes); end++ {
+		previous := &records[indexes[end-1]]
+		if end == len(indexes) || records[indexes[end]].File != previous.File || records[indexes[end]].Offset != previous.Offset+previous.Length {
+			runs = append(runs, indexes[start:end])
+			start = end
+		}
+	}
+	return runs
+}

@@ -1,0 +1,235 @@
+// Package assembly turns the parts of stream writers, found in any order and any number of times, into
+// each writer's whole frames, once and in order. It does no I/O.
+//
+// A writer numbers its parts without gaps, so the next frame needs no knowledge of other chains.
+// Only the report of a loss needs scans of all of them.
+package assembly
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// comparedPartCount is the number of a writer's returned parts with which a later copy is compared.
+	comparedPartCount = 1 << 14
+	// lossScanCount scans in a row must end with the same gap. The first may have listed the chain of the
+	// missing part too early. The second finds it, and an ordering.Merger may hold it for two more.
+	lossScanCount = 4
+)
+
+// Group is one frame with all of its parts, or one part with all of its frames.
+type Group struct {
+	Parts []ordering.Record
+	// Layout is that of the last part. Its Frames are empty if the group is one frame.
+	Layout record.Part
+	// Processed has the indexes of the frames that an earlier reader has returned.
+	Processed rangeset.Set
+	// Copies are those that were dropped since the previous group, of any writer.
+	Copies []ordering.Record
+}
+
+// waitingPart is a part that is found and not returned.
+type waitingPart struct {
+	ordering.Record
+	layout record.Part
+}
+
+// fingerprint is equal for the copies of a part.
+type fingerprint struct {
+	sequence uint64
+	content  checksum.Sum
+}
+
+func (p *waitingPart) computeFingerprint() fingerprint {
+	layout := p.layout
+	layout.ReceiptCount = 0 // A restarted writer knows of more receipts.
+	content := p.Checksum.Extend(layout.Append(nil, p.Length))
+	return fingerprint{p.Request.Sequence, content}
+}
+
+// writer is the state of one stream writer.
+//
+// Invariant: the parts below next are returned or processed, and next starts a frame. Those from next
+// to missing are in waiting, and only the last of them can end a frame.
+type writer struct {
+	id            record.Digest
+	next, missing uint64
+	waiting       map[uint64]*waitingPart
+	progress      writerProgress
+	// returned is a ring of the last returned parts.
+	returned []fingerprint
+	// receiptCount is the highest that a part of this writer, or of a successor, states.
+	receiptCount uint64
+	// successors wait for the part of this writer that they name.
+	successors []*writer
+	// The last suspicionCount scans ended without the part suspected, which had a receipt.
+	suspected      uint64
+	suspicionCount int
+}
+
+// Assembler is not safe for concurrent use.
+type Assembler struct {
+	writers map[record.Digest]*writer
+	// ordered has the writers in the order of their discovery, and ready those that may have a group.
+	ordered, ready []*writer
+	progress       Progress
+	waitingCount   int
+	copies         []ordering.Record
+}
+
+// NewAssembler returns an assembler that omits the frames of progress, which it does not modify.
+func NewAssembler(progress Progress) *Assembler {
+	return &Assembler{writers: map[record.Digest]*writer{}, progress: progress}
+}
+
+func (a *Assembler) loadWriter(id record.Digest) *writer {
+	w := a.writers[id]
+	if w == nil {
+		w = &writer{id: id, waiting: map[uint64]*waitingPart{}}
+		if progress := a.progress.writers[id]; progress != nil {
+			w.progress = *progress
+		}
+		w.moveTo(1)
+		a.writers[id] = w
+		a.ordered = append(a.ordered, w)
+	}
+	return w
+}
+
+// moveTo makes the first unprocessed part from sequence on the next.
+func (w *writer) moveTo(sequence uint64) {
+	w.next = w.progress.Parts.ContiguousEnd(sequence)
+	w.missing = w.next
+}
+
+// HasStarted reports whether a frame of the writer id has been returned or processed.
+func (a *Assembler) HasStarted(id record.Digest) bool {
+	return a.progress.writers[id] != nil || a.writers[id] != nil && a.writers[id].next > 1
+}
+
+// WaitingCount returns the number of parts that are found and not returned.
+func (a *Assembler) WaitingCount() int { return a.waitingCount }
+
+// Add takes a visible part. It fails if an earlier one with that number has other bytes.
+func (a *Assembler) Add(r ordering.Record) error {
+	layout, err := record.DecodePart(&record.Record{Request: r.Request, Length: r.Length, Attributes: []byte(r.Attributes)})
+	if err != nil {
+		return protocol.Errorf(protocol.InvalidArgument, "offset %d of file %q may need a later release: %v", r.Offset, r.File, err)
+	}
+	part := &waitingPart{r, layout}
+	w, sequence := a.loadWriter(r.Request.Writer), r.Request.Sequence
+	w.receiptCount = max(w.receiptCount, layout.ReceiptCount)
+	if sequence < w.next || w.waiting[sequence] != nil || w.progress.hasPart(sequence) {
+		a.copies = append(a.copies, r)
+		return w.compareCopy(part)
+	}
+	if layout.Predecessor.Sequence > 0 {
+		predecessor := a.loadWriter(layout.Predecessor.Writer)
+		predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)
+		predecessor.successors = append(predecessor.successors, w)
+	}
+	w.waiting[sequence] = part
+	a.waitingCount++
+	a.markReady(w)
+	return nil
+}
+
+func (a *Assembler) markReady(w *writer) {
+	if !slices.Contains(a.ready, w) {
+		a.ready = append(a.ready, w)
+	}
+}
+
+func (w *writer) compareCopy(part *waitingPart) error {
+	actual := part.computeFingerprint()
+	expected := actual
+	if first := w.waiting[actual.sequence]; first != nil {
+		expected = first.computeFingerprint()
+	} else if index := actual.sequence % comparedPartCount; index < uint64(len(w.returned)) && w.returned[index].sequence == actual.sequence {
+		expected = w.returned[index]
+	}
+	if actual != expected {
+		return protocol.Errorf(protocol.ChecksumMismatch, "writer %x has stored two different parts with number %d, one at offset %d of file %q", w.id, actual.sequence, part.Offset, part.File)
+	}
+	return nil
+}
+
+func (w *writer) rememberPart(part *waitingPart) {
+	index := int(part.Request.Sequence % comparedPartCount)
+	if index >= len(w.returned) {
+		w.returned = append(w.returned, make([]fingerprint, index+1-len(w.returned))...)
+	}
+	w.returned[index] = part.computeFingerprint()
+}
+
+// hasGroup advances w.missing, and reports whether the parts below it complete a frame that may be returned.
+func (a *Assembler) hasGroup(w *writer) bool {
+	for w.missing == w.next || w.waiting[w.missing-1].layout.Continues {
+		if w.waiting[w.missing] == nil {
+			return false
+		}
+		w.missing++
+	}
+	predecessor := w.waiting[w.next].layout.Predecessor
+	return predecessor.Sequence == 0 || a.writers[predecessor.Writer].next > predecessor.Sequence
+}
+
+// TakeGroup returns the earliest next group of any writer, or nil if no writer has one.
+func (a *Assembler) TakeGroup() (*Group, error) {
+	a.ready = slices.DeleteFunc(a.ready, func(w *writer) bool { return !a.hasGroup(w) })
+	if len(a.ready) == 0 {
+		return nil, nil
+	}
+	w := a.ready[0]
+	for _, other := range a.ready[1:] {
+		if other.waiting[other.next].UnixNanos < w.waiting[w.next].UnixNanos {
+			w = other
+		}
+	}
+	group := &Group{Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies}
+	a.copies = nil
+	for sequence := w.next; sequence < w.missing; sequence++ {
+		group.Parts = append(group.Parts, w.waiting[sequence].Record)
+		w.rememberPart(w.waiting[sequence])
+		delete(w.waiting, sequence)
+	}
+	if len(group.Parts) > 1 && len(group.Layout.Frames) > 0 {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "part %d of writer %x has whole frames, but follows a frame that continues", w.missing-1, w.id)
+	}
+	a.waitingCount -= len(group.Parts)
+	w.moveTo(w.missing)
+	for _, successor := range w.successors {
+		a.markReady(successor)
+	}
+	return group, nil
+}
+
+// EndScan follows a scan of every chain that has proven what it lacks, once TakeGroup has returned nil. It fails if a part
+// that had a receipt is lost. If isSuspected, another scan must decide that.
+func (a *Assembler) EndScan() (isSuspected bool, err error) {
+	for _, w := range a.ordered {
+		if w.missing > w.receiptCount || w.isBehindPredecessor() {
+			continue
+		}
+		if w.suspected != w.missing {
+			w.suspected, w.suspicionCount = w.missing, 0
+		}
+		w.suspicionCount++
+		if w.suspicionCount >= lossScanCount {
+			return false, protocol.Errorf(protocol.DataLost, "part %d of stream writer %x had a receipt, and no chain has it", w.missing, w.id)
+		}
+		isSuspected = true
+	}
+	return isSuspected, nil
+}
+
+// isBehindPredecessor reports whether w has a whole frame, which only its predecessor can hold back.
+func (w *writer) isBehindPredecessor() bool {
+	return w.missing > w.next && !w.waiting[w.missing-1].layout.Continues
+}

@@ -1,0 +1,217 @@
+package streamwriter
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/spooltest"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	spoolPath      = "/spool"
+	testSpoolBytes = 256 << 10
+)
+
+func (c *fakeCluster) newSpoolConfig(disk *memoryfilesystem.FileSystem) Config {
+	config := c.newConfig()
+	config.Spool = &SpoolConfig{Directory: spooltest.Directory{FileSystem: disk, Path: spoolPath}, Path: spoolPath, ClusterID: "cluster", LimitBytes: testSpoolBytes}
+	return config
+}
+
+func waitForOutage(ctx context.Context, _ *record.Record) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// runUntilStep continues frames with a new writer, whose disk fails every operation from number lastStep on. If
+// isSingleError, only that one fails. It reports whether the writer has reached that step.
+func (c *fakeCluster) runUntilStep(disk *memoryfilesystem.FileSystem, frames [][]byte, lastStep int, isSingleError bool) (isStopped bool) {
+	var mutex sync.Mutex
+	stepCount := 0
+	disk.Hook = func(memoryfilesystem.Operation, string) error {
+		time.Sleep(100 * time.Nanosecond)
+		mutex.Lock()
+		defer mutex.Unlock()
+		stepCount++
+		if stepCount == lastStep || stepCount > lastStep && !isSingleError {
+			return syscall.EIO
+		}
+		return nil
+	}
+	w, err := Open(c.t.Context(), c.newSpoolConfig(disk))
+	if err == nil {
+		err = errors.Join(writeFrames(w, frames[w.NextFrame():]), w.Close())
+	}
+	if err != nil && !errors.Is(err, syscall.EIO) {
+		c.t.Fatalf("error = %v, expected only the injected one", err)
+	}
+	return stepCount >= lastStep
+}
+
+// TestEveryFrameIsStoredOnceAfterACrashAtEachStep stops a writer at each operation of its spool, and the next two at random ones.
+// The caller continues with NextFrame, so a frame that was sent before it was durable would be stored twice.
+func TestEveryFrameIsStoredOnceAfterACrashAtEachStep(t *testing.T) {
+	frames := drawFrames(rand.New(rand.NewPCG(1, 0)), 30)
+	for _, fault := range []string{"kill", "power loss", "I/O error"} {
+		for step, isStopped := 1, true; isStopped && !t.Failed(); step++ {
+			synctest.Test(t, func(t *testing.T) {
+				defer func() {
+					if t.Failed() {
+						t.Logf("fault=%q step=%d", fault, step)
+					}
+				}()
+				random := rand.New(rand.NewPCG(uint64(step), 1))
+				c, disk := newFakeCluster(t), memoryfilesystem.New()
+				c.beforeStore = delayRandomly
+				isStopped = c.runUntilStep(disk, frames, step, fault == "I/O error")
+				for restart := range 3 {
+					if fault == "power loss" || restart > 0 && random.IntN(2) == 0 {
+						disk.Crash(random)
+					}
+					disk.Restart()
+					if visible := c.readFrames(); len(visible) > len(frames) {
+						t.Fatalf("%d frames are visible, expected at most %d", len(visible), len(frames))
+					} else {
+						c.expectFrames(frames[:len(visible)])
+					}
+					c.runUntilStep(disk, frames, [...]int{1 + random.IntN(40), 1 + random.IntN(200), 1 << 30}[restart], false)
+				}
+				c.expectFrames(frames)
+				if files := disk.ListFiles(spoolPath); len(c.acknowledged) != len(frames) || len(files) != 1 || disk.UsedBytes(spoolPath) > 100 {
+					t.Errorf("%d frames are acknowledged and the spool has %q, expected all and one empty segment", len(c.acknowledged), files)
+				}
+			})
+		}
+	}
+}
+
+// fillSpool leaves frames in the spool, none of which is stored.
+func (c *fakeCluster) fillSpool(disk *memoryfilesystem.FileSystem, frames [][]byte) {
+	c.beforeStore = waitForOutage
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	w := c.openWriter(ctx, c.newSpoolConfig(disk))
+	for _, frame := range frames {
+		requireSuccess(c.t, w.WriteFrame(frame))
+		synctest.Wait()
+	}
+	cancel()
+	<-w.Done()
+	c.beforeStore = delayRandomly
+}
+
+func TestClonedSpoolReusesNoNumber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := newFakeCluster(t), memoryfilesystem.New()
+		c.fillSpool(disk, [][]byte{{1}, {2}})
+		clone := disk.Snapshot(spoolPath)
+		for _, frame := range []byte{3, 4} {
+			disk.Restore(spoolPath, clone)
+			w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+			if actual := w.NextFrame(); actual != 2 {
+				t.Errorf("next frame = %d, expected 2", actual)
+			}
+			requireSuccess(t, w.WriteFrame([]byte{frame}), w.Close())
+		}
+		clear(c.acknowledged)
+		c.expectFrames([][]byte{{1}, {2}, {3}, {4}})
+	})
+}
+
+func TestSpoolIsLockedAndBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := newFakeCluster(t), memoryfilesystem.New()
+		w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+		if _, err := Open(t.Context(), c.newSpoolConfig(disk)); !errors.Is(err, protocol.Unavailable) || !strings.Contains(err.Error(), "another writer") {
+			t.Errorf("error of a second writer = %v, expected one about the first", err)
+		}
+		requireSuccess(t, w.WriteFrame([]byte{1}), w.Close())
+		otherPrefix, otherCluster := c.newSpoolConfig(disk), c.newSpoolConfig(disk)
+		otherPrefix.Prefix = "other"
+		otherCluster.Spool.ClusterID = "other"
+		for _, config := range []Config{otherPrefix, otherCluster} {
+			if _, err := Open(t.Context(), config); !errors.Is(err, protocol.InvalidArgument) {
+				t.Errorf("error of a foreign writer = %v, expected invalid argument", err)
+			}
+		}
+	})
+}
+
+func TestFullSpoolBlocksAndDropsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := newFakeCluster(t), memoryfilesystem.New()
+		release := make(chan error)
+		c.beforeStore = holdPart(1, release)
+		w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+		if err := w.WriteFrame(make([]byte, testSpoolBytes+1)); !errors.Is(err, protocol.TooLarge) {
+			t.Errorf("error of a frame above the limit = %v, expected too large", err)
+		}
+		frames := append(drawFrames(rand.New(rand.NewPCG(2, 0)), 200), make([]byte, testSpoolBytes))
+		result := make(chan error, 1)
+		go func() { result <- writeFrames(w, frames) }()
+		synctest.Wait()
+		if usedBytes := disk.UsedBytes(spoolPath); len(result) > 0 || usedBytes > testSpoolBytes*17/16 || len(c.warnings) != 1 {
+			t.Errorf("the spool has %d bytes with the warnings %v, expected a blocked write at %d", usedBytes, c.warnings, testSpoolBytes)
+		}
+		close(release)
+		requireSuccess(t, <-result, w.Close())
+		c.expectFrames(frames)
+	})
+}
+
+func TestFullDiskFailsTheStreamAndKeepsItsFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := newFakeCluster(t), memoryfilesystem.New()
+		frames := [][]byte{make([]byte, 30_000), {1}}
+		c.fillSpool(disk, frames)
+		disk.SetCapacity(spoolPath, 40_000)
+		c.beforeStore = waitForOutage
+		w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+		if err := errors.Join(w.WriteFrame(make([]byte, 30_000)), w.Close()); !errors.Is(err, protocol.NoSpace) {
+			t.Errorf("error = %v, expected no space", err)
+		}
+		c.beforeStore = nil
+		requireSuccess(t, c.openWriter(t.Context(), c.newSpoolConfig(disk)).Close())
+		c.expectFrames(frames)
+	})
+}
+
+// TestDamagedSpoolIsReported flips each byte that a later sync covers.
+func TestDamagedSpoolIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := newFakeCluster(t), memoryfilesystem.New()
+		last := []byte("the last frame, whose damage looks like a torn write")
+		c.fillSpool(disk, [][]byte{[]byte("first"), []byte("second")})
+		c.fillSpool(disk, [][]byte{[]byte("third"), last})
+		intact := disk.Snapshot(spoolPath)
+		for index, path := range disk.ListFiles(spoolPath) {
+			content := string(disk.Content(path))
+			if index == 1 {
+				content = content[:strings.LastIndex(content, "CSPT")]
+			}
+			for offset := range int64(len(content)) {
+				disk.Restore(spoolPath, intact)
+				disk.FlipBit(path, offset)
+				c := newFakeCluster(t)
+				c.writerCount = 2
+				w, err := Open(t.Context(), c.newSpoolConfig(disk))
+				if err == nil {
+					err = w.Close()
+				}
+				if !errors.Is(err, protocol.DataLost) {
+					t.Fatalf("error after damage at offset %d of %s = %v, expected data lost", offset, path, err)
+				}
+			}
+		}
+	})
+}
