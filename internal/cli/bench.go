@@ -40,6 +40,8 @@ type benchCommand struct {
 	ReadFraction  float64       `placeholder:"F" help:"Share of operations that are reads. 1 writes a data set first, untimed."`
 	LargeBlobRate float64       `placeholder:"BLOBS_PER_S" help:"Additional 8 MiB appends per second."`
 	Pin           bool          `help:"Keep each prefix on its first chain."`
+	Stream        bool          `help:"Make each connection one stream writer, whose frames count as appends."`
+	Followers     int           `placeholder:"N" help:"With --stream, that many further clients follow the prefixes, and verify order and bytes."`
 	MaxBytes      byteCount     `placeholder:"SIZE" help:"End the timed interval after this much payload."`
 	VerifyEvery   int           `default:"1" placeholder:"N" help:"Read back only every Nth acknowledged append."`
 	DataSetBytes  byteCount     `default:"256MiB" placeholder:"SIZE" help:"Size of the data set of --read-fraction 1."`
@@ -62,7 +64,7 @@ func (c *benchCommand) Run(env *environment) error {
 		NewClient: func() (*client.Client, error) { return client.New(clientConfig) },
 		Profile:   c.Profile, Connections: c.Connections, InFlight: c.InFlight,
 		Duration: c.Duration, Rate: c.Rate, Prefix: c.Prefix, Prefixes: c.Prefixes, Zipf: c.Zipf,
-		ReadFraction: c.ReadFraction, LargeBlobRate: c.LargeBlobRate, Pin: c.Pin,
+		ReadFraction: c.ReadFraction, LargeBlobRate: c.LargeBlobRate, Pin: c.Pin, IsStream: c.Stream, Followers: c.Followers,
 		MaxBytes: uint64(c.MaxBytes), VerifyEvery: c.VerifyEvery,
 		DataSetBytes: uint64(c.DataSetBytes), ReadBytes: uint64(c.ReadBytes),
 		BeforeTiming: func(ctx context.Context) error { return c.prepareTiming(ctx, env.stderr) },
@@ -138,6 +140,9 @@ func printBenchResult(output io.Writer, r bench.Result) {
 	if r.Reads > 0 {
 		fmt.Fprintf(output, "reads        %d in %.1f s: %.0f/s, %.1f MB/s; p50 %.2f ms, p99 %.2f ms\n",
 			r.Reads, r.Seconds, r.ReadsPerSecond, r.ReadMegabytesPerSecond, r.ReadP50Milliseconds, r.ReadP99Milliseconds)
+	}
+	if r.FollowStatistics != nil {
+		fmt.Fprintf(output, "followers    p50 %.2f ms, p99 %.2f ms, max %.2f ms\n", r.FollowP50Milliseconds, r.FollowP99Milliseconds, r.FollowMaxMilliseconds)
 	}
 	fmt.Fprintf(output, "verified     %d appends, %d mismatches, %d errors\n", r.Verified, r.Mismatches, r.Errors)
 }

@@ -50,6 +50,12 @@ func TestBenchMeasuresAndVerifies(t *testing.T) {
 		"--profile 4k --connections 4 --duration 500ms --rate 200 --large-blob-rate 2": func(r bench.Result) bool {
 			return r.Appends == 101 && r.Verified == 101 && r.AppendedBytes == 100*4096+8<<20
 		},
+		"--stream --profile mixed --connections 3 --prefixes 2 --followers 3 --duration 500ms --rate 200": func(r bench.Result) bool {
+			return r.Appends == 100 && r.Verified == 100 && r.FollowStatistics != nil && r.FollowMaxMilliseconds > 0
+		},
+		"--stream --profile 8m --connections 1 --duration 1m --max-bytes 40MiB": func(r bench.Result) bool {
+			return r.Appends == 5 && r.Verified == 5 && r.FollowStatistics == nil
+		},
 		"--profile 8m --connections 2 --in-flight 2 --duration 1m --max-bytes 40MiB --pin": func(r bench.Result) bool {
 			return r.Appends == 5 && r.Verified == 5
 		},

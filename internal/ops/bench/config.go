@@ -51,6 +51,10 @@ type Config struct {
 	LargeBlobRate float64
 	// Pin keeps every append on its prefix's first chain.
 	Pin bool
+	// IsStream makes each connection one stream writer, whose frames count as appends.
+	IsStream bool
+	// Followers is the number of further clients, which follow the prefixes of those streams in turn.
+	Followers int
 	// AppendTimeout, unless zero, gives the context of each timed append a deadline.
 	AppendTimeout time.Duration
 	// MaxBytes ends the timed interval once that much payload was sent. Zero
@@ -87,7 +91,7 @@ func (c *Config) isReadOnly() bool { return c.ReadFraction == 1 }
 
 func (c *Config) validate() error {
 	_, err := findProfile(c.Profile)
-	err = errors.Join(err,
+	err = errors.Join(err, c.validateStreams(),
 		checkRange("connections", c.Connections, 1, maxConnections),
 		checkRange("in-flight", c.InFlight, 0, maxInFlight),
 		checkRange("prefixes", c.Prefixes, 0, maxPrefixes),

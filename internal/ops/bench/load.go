@@ -20,6 +20,8 @@ const preparationConcurrency = 256
 // Result describes a whole run. Errors includes the failed reads of the verification.
 type Result struct {
 	Statistics
+	// FollowStatistics is nil without followers.
+	*FollowStatistics
 	// Verified is the number of acknowledged appends that were read back and compared.
 	Verified uint64 `json:"verified"`
 	// Mismatches counts the blobs that any read returned wrong or as unwritten.
@@ -46,6 +48,8 @@ type Load struct {
 	clients       []*client.Client
 	connections   []*connection
 	meter         *meter
+	// streams is nil without Config.IsStream.
+	streams *streamLoad
 
 	sentBytes    atomic.Uint64
 	mismatches   atomic.Uint64
@@ -99,8 +103,12 @@ func (l *Load) prepare(ctx context.Context) (err error) {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(preparationConcurrency)
-	for _, c := range l.connections {
-		group.Go(func() error { return c.warmUp(groupContext) })
+	if l.config.IsStream {
+		group.Go(func() error { return l.prepareStreams(ctx) })
+	} else {
+		for _, c := range l.connections {
+			group.Go(func() error { return c.warmUp(groupContext) })
+		}
 	}
 	if err := group.Wait(); err != nil || l.config.BeforeTiming == nil {
 		return err
@@ -146,7 +154,11 @@ func (l *Load) generate(ctx context.Context) {
 	if l.config.LargeBlobRate > 0 {
 		loops.Go(func() { l.runOpenLoop(ctx, l.config.LargeBlobRate, func() int { return largeBlobBytes }) })
 	}
-	if perSecond := l.config.Rate; perSecond > 0 {
+	if l.config.IsStream {
+		for _, w := range l.streams.writers {
+			loops.Go(w.run)
+		}
+	} else if perSecond := l.config.Rate; perSecond > 0 {
 		if !l.config.isReadOnly() {
 			perSecond /= 1 - l.config.ReadFraction
 		}
@@ -197,7 +209,11 @@ func (l *Load) Finish(ctx context.Context) (Result, error) {
 	if l.config.isReadOnly() && result.Appends == 0 {
 		result.MaxGapMilliseconds = 0
 	}
-	verified, failedReads, err := l.verifyBlobs(ctx)
+	verify := l.verifyBlobs
+	if l.config.IsStream {
+		verify = func(ctx context.Context) (uint64, uint64, error) { return l.streams.finish(ctx, &result) }
+	}
+	verified, failedReads, err := verify(ctx)
 	result.Verified = verified
 	result.Mismatches = l.mismatches.Load()
 	result.Errors += failedReads
