@@ -16,7 +16,7 @@ import (
 )
 
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
-// are not retained. When it succeeds they are held and Lookup finds them. Batches
+// are not retained, unlike their Entries. When it succeeds they are held and Lookup finds them. Batches
 // that are already held are skipped. Batches of only redirects and forwards may use most of the margin.
 func (s *Store) Write(batches []*batch.Batch) error {
 	marginBytes := s.disks.ForwardMarginBytes()

@@ -17,6 +17,8 @@ import (
 
 // Builder is the index of consecutive batches in RAM. It is safe for concurrent use.
 type Builder struct {
+	queue batchQueue
+
 	mutex   sync.RWMutex
 	summary Summary
 	// runs are in the order of their first records.
@@ -84,7 +86,7 @@ func NewBuilder(log cluster.EpochID, start uint64) *Builder {
 	return b
 }
 
-// RecordCount returns the number of indexed records.
+// RecordCount returns the number of records, including those of queued batches.
 func (b *Builder) RecordCount() int { return int(b.recordCount.Load()) }
 
 // Add indexes the batch that follows the previous one.
@@ -92,15 +94,20 @@ func (b *Builder) Add(next *batch.Batch) { b.add(next, func(*record.Entry, *memo
 
 // add calls beforeAppend for each entry of next, with the run that the entry is about to join.
 func (b *Builder) add(next *batch.Batch, beforeAppend func(*record.Entry, *memoryRun)) {
+	b.IndexQueued()
+	b.recordCount.Add(int64(len(next.Entries)))
+	b.indexRecords(selectRecords(next), beforeAppend)
+}
+
+func (b *Builder) indexRecords(next batchRecords, beforeAppend func(*record.Entry, *memoryRun)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if next.Log != b.summary.Log || next.Offset != b.summary.Range.End {
 		panic(fmt.Sprintf("index: batch at log %v offset %d does not follow log %v range %v", next.Log, next.Offset, b.summary.Log, b.summary.Range))
 	}
-	b.summary.Range.End, b.summary.Watermark = next.Range().End, max(b.summary.Watermark, next.Watermark)
-	b.recordCount.Add(int64(len(next.Entries)))
-	for position := range next.Entries {
-		entry := &next.Entries[position]
+	b.summary.Range.End, b.summary.Watermark = next.logRange.End, max(b.summary.Watermark, next.Watermark)
+	for position := range next.entries {
+		entry := &next.entries[position]
 		run := b.selectRun(entry)
 		beforeAppend(entry, run)
 		b.scratch = appendRecordBody(b.scratch[:0], entry, run.ExtentStart)
@@ -166,6 +173,7 @@ func (b *Builder) addRequest(entry *record.Entry, run *memoryRun) {
 
 // lock takes the mutex for one query and returns the function that releases it.
 func (b *Builder) lock(query *protocol.Query) (unlock func()) {
+	b.IndexQueued()
 	if query.Kind == protocol.QueryFiles || query.Kind == protocol.QueryObjects {
 		b.mutex.Lock()
 		return b.mutex.Unlock

@@ -50,8 +50,9 @@ func (s *Summary) Rows() iter.Seq2[[]byte, []byte] {
 }
 
 // Encode returns the index file, whose bytes depend only on the batches. No call of
-// Add or Encode may run concurrently, but lookups may.
+// Add, Enqueue or Encode may run concurrently, but lookups may.
 func (b *Builder) Encode() []byte {
+	b.IndexQueued()
 	data := b.encodeRuns()
 	summaryOffset := len(data)
 	b.EncodeRows(func(row []byte) { data = append(data, row...) })

@@ -45,6 +45,7 @@ func (r *Run) SumWrites(data []byte, logRange rangeset.Range) (usage.Write, erro
 
 // VisitWrites calls visit for each run with payloads in logRange. It holds no lock during a call.
 func (b *Builder) VisitWrites(logRange rangeset.Range, visit func(usage.Write)) {
+	b.IndexQueued()
 	var runs []Run
 	for next, isLast := 0, false; !isLast; next += runsPerLock {
 		runs = runs[:0]

@@ -23,7 +23,7 @@ const (
 
 // Request is one call of Append.
 type Request struct {
-	// Batches are verified, consecutive batches of one log, at least one. Their Bytes are aligned.
+	// Batches are verified, consecutive batches of one log, at least one. Their Bytes are aligned, and their Entries are retained.
 	Batches []*batch.Batch
 	Class   diskqueue.Class
 	// MarginBytes of a disk's space stay free.
@@ -95,7 +95,9 @@ func (w *Writer) publishBatches(open *openSegment, batches []*batch.Batch, isLiv
 		IsFirst: open.isEmpty(), OverwritesSpare: open.overwritesSpare(),
 	}
 	for _, b := range batches {
-		open.index.Add(b)
+		if open.index.Enqueue(b) {
+			w.Tasks.Start(open.index.IndexQueued)
+		}
 		open.recordCount += len(b.Entries)
 		growth.Watermark = max(growth.Watermark, b.Watermark)
 	}
