@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 )
 
 // ErrNoDisk reports that no disk is usable.
@@ -12,6 +14,16 @@ func (s *Set) Select(availableBytes uint64) *Disk {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.selectDisk(func(d *Disk) bool { return d.space.AvailableBytes >= availableBytes })
+}
+
+// SelectLeastLoaded is Select that prefers, among the disks of one rank, those with the lowest value in loads.
+func (s *Set) SelectLeastLoaded(availableBytes uint64, loads map[*Disk]int) *Disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	candidates := s.filterDisks(func(d *Disk) bool { return d.isUsableLogDisk() && d.space.AvailableBytes >= availableBytes })
+	compare := func(a, b *Disk) int { return cmp.Or(a.computeRank()-b.computeRank(), loads[a]-loads[b]) }
+	slices.SortStableFunc(candidates, compare)
+	return s.drawDisk(func(d *Disk) bool { return slices.Contains(candidates, d) && compare(d, candidates[0]) == 0 })
 }
 
 // SelectAlternative returns a disk other than current that is not full, or nil.

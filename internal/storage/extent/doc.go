@@ -16,7 +16,7 @@
 // # Lock order
 //
 //  1. The lock of an extent (Table.Lock), in log order.
-//  2. The lock of a log (Table.LockLog).
+//  2. The lock of a log (Table.LockLog), or of a range of it.
 //  3. An entry of Table.trimming.
 //  4. Table.mutex, the only one that is never held during I/O.
 //

@@ -4,16 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangelock"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
-// lockLogForAppend is logwriter.Owner.LockLog.
-func (t *Table) lockLogForAppend(log cluster.EpochID) (indexed rangeset.Set, lock *platform.Lock) {
-	lock = t.LockLog(log)
+// lockLogRange is logwriter.Owner.LockRange.
+func (t *Table) lockLogRange(log cluster.EpochID, r rangeset.Range) (indexed rangeset.Set, lock *rangelock.Lock) {
+	t.withMutex(func() { lock = &t.ensureTable(log).writeLock })
+	lock.AcquireRange(t.config.Runtime, r)
 	indexed, _ = t.FindCoverage(log)
 	return indexed, lock
 }

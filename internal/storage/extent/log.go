@@ -6,7 +6,7 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangelock"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
@@ -56,8 +56,8 @@ type logTable struct {
 	isDamageStale bool
 	// regressionCount is shared by all logs.
 	regressionCount *atomic.Uint64
-	// writeLock is held while extents are added or grow.
-	writeLock platform.Lock
+	// writeLock is held for a range while extents are added or grow in it.
+	writeLock rangelock.Lock
 }
 
 // CompareLogs orders logs by epoch.

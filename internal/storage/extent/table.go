@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangelock"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
@@ -89,7 +90,7 @@ func NewTable(config Config) (*Table, *logwriter.Writer) {
 	t := &Table{config: config, mutex: config.Mutex, logs: map[cluster.EpochID]*logTable{}, trimming: map[segment.Segment]bool{}}
 	t.writer = logwriter.New(logwriter.Config{
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: config.Runtime, Logger: config.Logger, Tasks: config.Tasks, Disks: config.Disks,
-		Owner: logwriter.Owner{Mutex: t.mutex, LockLog: t.lockLogForAppend, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
+		Owner: logwriter.Owner{Mutex: t.mutex, LockRange: t.lockLogRange, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
 	})
 	return t, t.writer
 }
@@ -227,7 +228,7 @@ func (t *Table) ListUsedFiles(log cluster.EpochID, d *disk.Disk) map[segment.Seg
 }
 
 // LockLog returns the lock, now held, under which the extents of log are added or grow.
-func (t *Table) LockLog(log cluster.EpochID) *platform.Lock {
+func (t *Table) LockLog(log cluster.EpochID) *rangelock.Lock {
 	var table *logTable
 	t.withMutex(func() { table = t.ensureTable(log) })
 	table.writeLock.Acquire(t.config.Runtime)

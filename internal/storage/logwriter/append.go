@@ -18,7 +18,8 @@ import (
 const (
 	// MaxSegmentRecords bounds the RAM of an open segment's index.
 	MaxSegmentRecords = 128 << 10
-	maxOpenSegments   = 8
+	// maxOpenSegments leaves one for the live log beside the concurrent transfers of repair.
+	maxOpenSegments = 20
 )
 
 // Request is one call of Append.
@@ -33,9 +34,11 @@ type Request struct {
 }
 
 // Append stores the batches that have no extent. After an error it tries again in a new segment, never in the same one.
+// Calls run concurrently unless their ranges of one log overlap or are adjacent.
 func (w *Writer) Append(request Request) error {
-	indexed, lock := w.Owner.LockLog(request.Batches[0].Log)
-	defer lock.Release()
+	written := rangeset.Range{Start: request.Batches[0].Offset, End: request.Batches[len(request.Batches)-1].Range().End}
+	indexed, lock := w.Owner.LockRange(request.Batches[0].Log, written)
+	defer lock.ReleaseRange(written)
 	for failureCount := 0; len(request.Batches) > 0; {
 		count, err := w.appendToSegment(request, indexed)
 		if err != nil {
@@ -187,7 +190,7 @@ func (w *Writer) reserveSegment(request Request) (current *openSegment, idle []*
 		}
 	}
 	if current == nil {
-		d := w.Disks.Select(requiredBytes)
+		d := w.selectDisk(request.Class, requiredBytes)
 		if d == nil {
 			return nil, idle
 		}
@@ -196,6 +199,20 @@ func (w *Writer) reserveSegment(request Request) (current *openSegment, idle []*
 	w.segments = append(slices.DeleteFunc(w.segments, func(open *openSegment) bool { return open == current }), current)
 	current.isWriting = true
 	return current, idle
+}
+
+// selectDisk needs the mutex. It spreads the transfers of repair, each of which can occupy a disk.
+func (w *Writer) selectDisk(class diskqueue.Class, requiredBytes uint64) *disk.Disk {
+	if class != diskqueue.Repair {
+		return w.Disks.Select(requiredBytes)
+	}
+	segmentCounts := map[*disk.Disk]int{}
+	for _, open := range w.segments {
+		if !open.isClosing {
+			segmentCounts[open.Disk]++
+		}
+	}
+	return w.Disks.SelectLeastLoaded(requiredBytes, segmentCounts)
 }
 
 // addSegment needs the mutex. It closes the least recently written segment if maxOpenSegments are open.

@@ -1,7 +1,7 @@
 // Package logwriter appends batches to segments. It selects each segment's disk and file, writes and syncs it,
 // decides when it is closed, and prepares the spare files that the live log overwrites. Its owner keeps the extents.
 //
-// Lock order: the lock of Owner.LockLog, Owner.Mutex, Writer.mutex, the mutex of disk.Set. Only the first is held during a write.
+// Lock order: the lock of Owner.LockRange, Owner.Mutex, Writer.mutex, the mutex of disk.Set. Only the first is held during a write.
 package logwriter
 
 import (
@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangelock"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -40,8 +41,8 @@ type Config struct {
 type Owner struct {
 	// Mutex is held during OnGrowth and OnClose.
 	Mutex sync.Locker
-	// LockLog returns the ranges of log that have an extent. Until lock is released, only OnGrowth changes them.
-	LockLog func(log cluster.EpochID) (indexed rangeset.Set, lock *platform.Lock)
+	// LockRange acquires r in lock, and then returns the ranges of log that have an extent. Until r is released, only OnGrowth changes those in r.
+	LockRange func(log cluster.EpochID, r rangeset.Range) (indexed rangeset.Set, lock *rangelock.Lock)
 	// OnGrowth follows each sync.
 	OnGrowth func(Growth)
 	// OnClose is the last call for g, which may have had no Growth. hasFailedWrite is true if its file may have a part of another write after its last Growth.
