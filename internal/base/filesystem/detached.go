@@ -2,6 +2,9 @@ package filesystem
 
 import (
 	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -19,7 +22,7 @@ type Detacher interface {
 }
 
 // Detach returns a view of fileSystem whose calls, except Lock, go through detacher. They use none of
-// the caller's buffers, so a call that detacher abandons can have a late effect only on the disk.
+// the caller's buffers without retaining them, so a call that detacher abandons can have a late effect only on the disk.
 func Detach(fileSystem FileSystem, detacher Detacher) FileSystem {
 	return detachedFileSystem{fileSystem, detacher}
 }
@@ -125,21 +128,59 @@ func ReadDetached(detacher Detacher, destination []byte, read func(private []byt
 }
 
 func (f *detachedFile) WriteBuffers(buffers [][]byte, offset int64) error {
+	return f.runWrite(buffers, nil, func(stable [][]byte) error { return f.file.WriteBuffers(stable, offset) })
+}
+
+func (f *detachedFile) writeAndSync(buffers [][]byte, storage []*buffer.Buffer, offset int64) error {
+	return f.runWrite(buffers, storage, func(stable [][]byte) error { return WriteAndSync(f.file, stable, offset) })
+}
+
+// runWrite calls write through the detacher, with the content of buffers in memory that nobody
+// reuses before write returns. That is a copy, unless storage has the buffer of each of them.
+func (f *detachedFile) runWrite(buffers [][]byte, storage []*buffer.Buffer, write func(stable [][]byte) error) error {
+	if storage == nil {
+		private := joinBuffers(buffers)
+		defer private.Release()
+		buffers, storage = [][]byte{private.Bytes}, []*buffer.Buffer{private}
+	}
+	stable, retained := slices.Clone(buffers), slices.Clone(storage)
+	for _, shared := range retained {
+		shared.Retain()
+	}
+	release := sync.OnceFunc(func() {
+		for _, shared := range retained {
+			shared.Release()
+		}
+	})
+	// A call that never starts is not followed by release, so a refusal cancels one that has not started.
+	var isClaimed atomic.Bool
+	var err error
+	refusal := f.detacher.RunCall(func() {
+		if !isClaimed.Swap(true) {
+			err = write(stable)
+		}
+	}, release)
+	if refusal == nil {
+		release()
+		return err
+	}
+	if !isClaimed.Swap(true) {
+		release()
+	}
+	return refusal
+}
+
+func joinBuffers(buffers [][]byte) *buffer.Buffer {
 	sizeBytes := 0
 	for _, data := range buffers {
 		sizeBytes += len(data)
 	}
-	private := buffer.Get(sizeBytes)
-	remaining := private.Bytes
+	joined := buffer.Get(sizeBytes)
+	remaining := joined.Bytes
 	for _, data := range buffers {
 		remaining = remaining[copy(remaining, data):]
 	}
-	var err error
-	if refusal := f.detacher.RunCall(func() { err = f.file.WriteBuffers([][]byte{private.Bytes}, offset) }, private.Release); refusal != nil {
-		return refusal
-	}
-	private.Release()
-	return err
+	return joined
 }
 
 func (f *detachedFile) Allocate(sizeBytes int64) error {

@@ -43,6 +43,8 @@ type Space struct {
 	LacksInodes bool
 	// IsInMemory is true for a filesystem without a device, whose syncs cost nothing.
 	IsInMemory bool
+	// HasFastAllocatedWrites is true if File.Allocate of a Direct file does most of the work of later writes.
+	HasFastAllocatedWrites bool
 	// Filesystem identifies a mounted filesystem among those of all machines. It is empty if unknown.
 	Filesystem string
 }

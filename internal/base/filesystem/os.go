@@ -22,13 +22,10 @@ const (
 )
 
 // OS is the FileSystem of a Linux process.
-type OS struct {
-	// HasOneDisk allows writes through io_uring.
-	HasOneDisk bool
-}
+type OS struct{}
 
 // Open implements FileSystem.
-func (o OS) Open(path string, flags Flags) (File, error) {
+func (OS) Open(path string, flags Flags) (File, error) {
 	mode := unix.O_RDONLY
 	if flags&Create != 0 {
 		mode = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL
@@ -60,7 +57,7 @@ func (o OS) Open(path string, flags Flags) (File, error) {
 	if flags == 0 {
 		return bufferedFile{file}, nil
 	}
-	return newDirectFile(file, o.HasOneDisk), nil
+	return newDirectFile(file), nil
 }
 
 // MakeDirectory implements FileSystem.
@@ -149,6 +146,7 @@ func convertSpace(status unix.Statfs_t) Space {
 	// Frsize is the unit of the counts. Bsize is the preferred size of a transfer, and differs on FUSE and virtiofs.
 	blockBytes := uint64(status.Frsize)
 	space := Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC, Filesystem: identifyFilesystem(status.Fsid)}
+	space.HasFastAllocatedWrites = space.IsInMemory
 	// A filesystem that allocates inodes on demand reports no total.
 	if status.Files > 0 && status.Ffree < reservedInodeCount {
 		// XFS derives its free inodes from its free blocks.

@@ -37,7 +37,7 @@ func lockPipe(t *testing.T, tasks *sync.WaitGroup) (blockThread func()) {
 func TestWriteAndSyncReturnsWhileOtherThreadsAreBlocked(t *testing.T) {
 	// With one processor, the thread that has started a write runs the next task.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	file, err := OS{HasOneDisk: true}.Open(makePathOnDisk(t), Create|Direct)
+	file, err := OS{}.Open(makePathOnDisk(t), Create|Direct)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,6 @@ var lockOffset = 1 + rand.Int64N(1<<62)
 // directFile is written with direct I/O.
 type directFile struct {
 	osFile
-	mayUseRing bool
 	// hasDurableOverwrites is true if a write with RWF_DSYNC can replace a sync. FUSE, for one,
 	// sends no sync for an asynchronous direct write.
 	hasDurableOverwrites bool
@@ -29,7 +28,7 @@ type directFile struct {
 	lockOnce func() error
 }
 
-func newDirectFile(file osFile, mayUseRing bool) *directFile {
+func newDirectFile(file osFile) *directFile {
 	var status unix.Statfs_t
 	_ = file.call("statfs", func(descriptor int) error { return unix.Fstatfs(descriptor, &status) }) // An unknown type is safe.
 	file.isInMemory = status.Type == unix.TMPFS_MAGIC
@@ -37,7 +36,7 @@ func newDirectFile(file osFile, mayUseRing bool) *directFile {
 		return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: lockOffset, Len: 1})
 	}
 	return &directFile{
-		osFile: file, mayUseRing: mayUseRing, hasDurableOverwrites: status.Type == unix.EXT4_SUPER_MAGIC || status.Type == unix.XFS_SUPER_MAGIC,
+		osFile: file, hasDurableOverwrites: status.Type == unix.EXT4_SUPER_MAGIC || status.Type == unix.XFS_SUPER_MAGIC,
 		lockOnce: sync.OnceValue(func() error { return file.call("lock", lock) }),
 	}
 }
@@ -54,7 +53,7 @@ func (f *directFile) WriteBuffers(buffers [][]byte, offset int64) error {
 
 func (f *directFile) tryWrite(buffers [][]byte, offset int64, needsSync bool) (isDone bool, err error) {
 	// A write to memory waits for nothing. Through a worker, it lowered the throughput by 13%.
-	if !f.mayUseRing || f.isInMemory || len(buffers) == 0 || len(buffers) > maxWriteBuffers || f.lockOnce() != nil {
+	if f.isInMemory || len(buffers) == 0 || len(buffers) > maxWriteBuffers || f.lockOnce() != nil {
 		return false, nil
 	}
 	sizeBytes := 0

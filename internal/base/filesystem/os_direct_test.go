@@ -35,7 +35,7 @@ func makePathOnDisk(t *testing.T) string {
 
 func createDirectFile(t *testing.T, path string) File {
 	t.Helper()
-	file, err := OS{HasOneDisk: true}.Open(path, Create|Direct)
+	file, err := OS{}.Open(path, Create|Direct)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +71,7 @@ func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer raw.Close()
-	file := newDirectFile(osFile{File: raw}, true)
+	file := newDirectFile(osFile{File: raw})
 	for _, name := range []string{"append", "overwrite"} {
 		if err := WriteAndSync(file, [][]byte{newBlock(1)}, 0); err != nil {
 			t.Fatal(err)

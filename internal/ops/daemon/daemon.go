@@ -99,10 +99,6 @@ func (c *Config) network() platform.Network {
 	return platform.TCP{}
 }
 
-func (c *Config) selectFileSystem() filesystem.OS {
-	return filesystem.OS{HasOneDisk: len(c.Directories)+len(c.ArchiveDirectories) == 1}
-}
-
 // OpenRegistry returns a client of the server's registry.
 func (c *Config) OpenRegistry() (*etcdregistry.Client, error) {
 	config := etcdregistry.Config{Endpoints: c.RegistryEndpoints, ClusterID: c.ClusterID, TLS: c.RegistryTLS}
@@ -213,7 +209,7 @@ func openStore(config Config) (*storage.Store, error) {
 	return storage.Open(storage.Config{
 		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
 		FormatEmpty: config.FormatEmpty,
-		Runtime:     platform.System{}, FileSystem: config.selectFileSystem(), Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
+		Runtime:     platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, ReserveBytes: config.ReserveBytes,
 	})
 }

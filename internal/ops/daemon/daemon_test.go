@@ -43,17 +43,3 @@ func TestValidateGuardsListenersAndIdentity(t *testing.T) {
 	}
 }
 
-func TestSeveralDisksExcludeTheRing(t *testing.T) {
-	for _, testCase := range []struct {
-		config   Config
-		expected bool
-	}{
-		{Config{Directories: []string{"a"}}, true},
-		{Config{Directories: []string{"a", "b"}}, false},
-		{Config{Directories: []string{"a"}, ArchiveDirectories: []string{"b"}}, false},
-	} {
-		if actual := testCase.config.selectFileSystem().HasOneDisk; actual != testCase.expected {
-			t.Errorf("directories %v and %v: HasOneDisk = %t", testCase.config.Directories, testCase.config.ArchiveDirectories, actual)
-		}
-	}
-}
