@@ -46,6 +46,8 @@ type machine struct {
 	skippedSyncs *regexp.Regexp
 	// writesZeros lets the store prepare spare files in the background, which makes the bounds of its segments vary.
 	writesZeros bool
+	// allocatesZeros does the same as on tmpfs.
+	allocatesZeros bool
 }
 
 // runMachine runs test in virtual time on a machine whose store is not open yet.
@@ -101,6 +103,7 @@ func (f machineFileSystem) Open(path string, flags filesystem.Flags) (filesystem
 func (f machineFileSystem) MeasureSpace(directory string) (filesystem.Space, error) {
 	space, err := f.FileSystem.MeasureSpace(directory)
 	space.IsInMemory = !f.machine.writesZeros
+	space.HasFastAllocatedWrites = f.machine.allocatesZeros
 	return space, err
 }
 

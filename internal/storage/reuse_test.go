@@ -438,3 +438,26 @@ func TestZerosWaitWhileTheLogNeedsTheBandwidth(t *testing.T) {
 		}
 	})
 }
+
+func TestAllocatedZerosAreOverwrittenAndTrimmed(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		m.config.SegmentBytes, m.allocatesZeros = 1<<20, true
+		m.start()
+		log := newFilledLog(1, 100, 'n')
+		for _, b := range log.batches {
+			m.check(m.Write([]*batch.Batch{b}))
+			synctest.Wait()
+		}
+		reusedCount, segmentCount := m.Health().ReusedSegmentCount, len(m.findFiles(`\.log$`))
+		m.restart()
+		waitForBackgroundTasks()
+		var storedBytes uint64
+		for _, path := range m.findFiles(`\.log$`) {
+			storedBytes += m.disks.UsedBytes(path)
+		}
+		if state := m.State(log.id); reusedCount != uint64(segmentCount-1) || storedBytes != log.length() || state.Indexed.Length() != log.length() {
+			t.Errorf("%d of %d segments were spare files, stored_bytes=%d indexed=%v; expected all but the first, and %d bytes",
+				reusedCount, segmentCount, storedBytes, state.Indexed, log.length())
+		}
+	})
+}

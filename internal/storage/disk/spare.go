@@ -64,6 +64,11 @@ func (s *Set) SpareBytes() (capacityBytes uint64) {
 // IsInMemory reports whether the filesystem of d has no device.
 func (d *Disk) IsInMemory() bool { return d.evaluate(func(d *Disk) bool { return d.space.IsInMemory }) }
 
+// HasFastAllocatedWrites is that of filesystem.Space.
+func (d *Disk) HasFastAllocatedWrites() bool {
+	return d.evaluate(func(d *Disk) bool { return d.space.HasFastAllocatedWrites })
+}
+
 // Register must precede Create. It reports whether the disk has room for p, of which sizeBytes exist.
 // The caller ends with MarkReady or Discard.
 func (p Spare) Register(sizeBytes uint64) (hasRoom bool) {

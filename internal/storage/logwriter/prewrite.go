@@ -52,14 +52,32 @@ func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
 	} else {
 		d = w.Disks.Select(capacityBytes)
 	}
-	if d == nil || d.IsInMemory() {
+	if d == nil || d.IsInMemory() && !d.HasFastAllocatedWrites() {
 		return
 	}
-	if spare := segment.NewSpare(w.Runtime, d, capacityBytes, true); spare.Register(0) {
-		state.isPrewriting = true
-		pacer := &prewritePacer{writer: w, spare: spare, sampleTime: w.Runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
-		w.Tasks.Start(pacer.writeZeros)
+	spare := segment.NewSpare(w.Runtime, d, capacityBytes, true)
+	if !spare.Register(0) {
+		return
 	}
+	state.isPrewriting = true
+	pacer := &prewritePacer{writer: w, spare: spare, sampleTime: w.Runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
+	prepare := segment.SpareWriter{Spare: spare, AwaitTurn: pacer.awaitTurn}.WriteZeros
+	if d.HasFastAllocatedWrites() {
+		prepare = w.newUnpacedWriter(spare).AllocateZeros
+	}
+	w.Tasks.Start(func() { w.finishPrewriting(spare, prepare()) })
+}
+
+// finishPrewriting follows the creation of spare, which ended with err.
+func (w *Writer) finishPrewriting(spare disk.Spare, err error) {
+	w.finishSpare(spare, err)
+	w.withMutex(func() {
+		w.spares.isPrewriting = false
+		w.spares.prewriteDueBytes = w.spares.liveBytes
+		if err != nil {
+			w.spares.prewriteDueBytes += spare.CapacityBytes
+		}
+	})
 }
 
 // prewritePacer writes one file of zeros with the bandwidth that the live log cannot use.
@@ -74,19 +92,6 @@ type prewritePacer struct {
 	sampleTime  time.Time
 	sampleBytes uint64
 	liveRate    float64
-}
-
-func (p *prewritePacer) writeZeros() {
-	w := p.writer
-	err := segment.SpareWriter{Spare: p.spare, AwaitTurn: p.awaitTurn}.WriteZeros()
-	w.finishSpare(p.spare, err)
-	w.withMutex(func() {
-		w.spares.isPrewriting = false
-		w.spares.prewriteDueBytes = w.spares.liveBytes
-		if err != nil {
-			w.spares.prewriteDueBytes += p.spare.CapacityBytes
-		}
-	})
 }
 
 // awaitTurn admits the first chunk at once, which measures the disk.

@@ -148,7 +148,11 @@ func (w *Writer) recycleSegment(old retiredSegment) error {
 			return fmt.Errorf("%s is still being read", old.Segment.Path())
 		}
 	}
-	return segment.SpareWriter{Spare: old.spare, AwaitTurn: func(sizeBytes uint64) error { return w.checkSpare(old.spare, sizeBytes) }}.Recycle(old.Slice)
+	return w.newUnpacedWriter(old.spare).Recycle(old.Slice)
+}
+
+func (w *Writer) newUnpacedWriter(spare disk.Spare) segment.SpareWriter {
+	return segment.SpareWriter{Spare: spare, AwaitTurn: func(sizeBytes uint64) error { return w.checkSpare(spare, sizeBytes) }}
 }
 
 // checkSpare records that spare has sizeBytes, and fails if its preparation should end.

@@ -129,13 +129,39 @@ type SpareWriter struct {
 	AwaitTurn func(sizeBytes uint64) error
 }
 
-// WriteZeros creates the file.
-func (w SpareWriter) WriteZeros() error {
-	var file filesystem.File
-	err := w.Spare.Create(func() (err error) {
+func (w SpareWriter) createFile() (file filesystem.File, err error) {
+	err = w.Spare.Create(func() (err error) {
 		file, err = w.Spare.Disk.FileSystem.Open(w.Spare.Path(), filesystem.Create|filesystem.Direct)
 		return err
 	})
+	return file, err
+}
+
+// AllocateZeros is WriteZeros for a disk that HasFastAllocatedWrites.
+func (w SpareWriter) AllocateZeros() error {
+	file, err := w.createFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	trailer := w.encodeTrailer(0, nil)
+	defer trailer.Release()
+	capacityBytes := int64(w.Spare.CapacityBytes)
+	// The space of a spare file counts as available.
+	if err := w.AwaitTurn(w.Spare.CapacityBytes); err != nil {
+		return err
+	}
+	return w.Spare.Disk.TrackOverwrite(diskqueue.Archive, 0, func() error {
+		if err := file.Allocate(capacityBytes); err != nil {
+			return err
+		}
+		return filesystem.WriteAndSync(file, [][]byte{trailer.Bytes}, capacityBytes)
+	})
+}
+
+// WriteZeros creates the file.
+func (w SpareWriter) WriteZeros() error {
+	file, err := w.createFile()
 	if err != nil {
 		return err
 	}

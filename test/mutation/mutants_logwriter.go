@@ -1,0 +1,22 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"P3", "A lookup misses the queued batches", testID{"internal/storage/index", "TestSearchFindsABatchAsSoonAsItIsQueued"}, []edit{
+		{"storage/index/builder.go", "(unlock func()) {\n\tb.IndexQueued()\n", "(unlock func()) {\n"},
+	}},
+	{"P1", "An index file omits the queued batches", testID{"internal/storage/index", "TestQueuedBatchesAreEncodedAndCounted"}, []edit{
+		{"storage/index/file.go", "\tb.IndexQueued()\n", ""},
+	}},
+	{"P2", "Two writes of one log range run concurrently", testID{"internal/storage", "TestWriteWaitsForAnOverlappingOrAdjacentWrite"}, []edit{
+		{"base/rangelock/rangelock.go", "return other.Start <= r.End && r.Start <= other.End", "return other == &r"},
+	}},
+	{"R5", "An abandoned write uses a buffer that was released", testID{"internal/base/filesystem", "TestAbandonedWriteKeepsItsBytes"}, []edit{
+		{"base/filesystem/detached.go", "\tif !isClaimed.Swap(true) {\n\t\trelease()", "\tif true {\n\t\trelease()"},
+	}},
+	{"R1", "A detached write is not synced", testID{"internal/base/filesystem", "TestDetachedWriteAndSyncIsOneCallWithoutACopy"}, []edit{
+		{"base/filesystem/detached.go", "WriteAndSync(f.file, stable, offset)", "f.file.WriteBuffers(stable, offset)"},
+	}},
+	{"R15", "An allocated spare file has no footer", testID{"internal/storage", "TestAllocatedZerosAreOverwrittenAndTrimmed"}, []edit{
+		{"storage/segment/spare.go", "return filesystem.WriteAndSync(file, [][]byte{trailer.Bytes}, capacityBytes)", "return file.Sync()"},
+	}},
+})
