@@ -16,7 +16,7 @@ var _ = registerMutants([]mutant{
 	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
 		{"storage/logwriter/writer.go", "	Owner   Owner\n", "	Owner   Owner\n	HasFinalLog func() bool\n"},
 		{"storage/store.go", "	s.extentMethods = s.extents\n", "	s.extentMethods = s.extents\n	s.writer.HasFinalLog = func() bool { return len(s.finalLengths) > 0 }\n"},
-		{"storage/logwriter/segment.go", "	if err := filesystem.WriteAndSync(", `	if !isNew && w.HasFinalLog() && w.Disks.HasReplacedDisk() {
+		{"storage/logwriter/segment.go", "	if err := filesystem.WriteSharedAndSync(", `	if !isNew && w.HasFinalLog() && w.Disks.HasReplacedDisk() {
 		if err := o.file.WriteBuffers(buffers, int64(o.end-o.Start)); err != nil {
 			return err
 		}
@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		})
 		return nil
 	}
-	if err := filesystem.WriteAndSync(`},
+	if err := filesystem.WriteSharedAndSync(`},
 		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasReplacedDisk() bool { return s.config.FormatEmpty && len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
 	}},
 	{"R14", "The simulation notices a format that does not record the loss of the replaced disk", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{

@@ -70,12 +70,8 @@ func (w *Writer) appendToSegment(request Request, indexed rangeset.Set) (count i
 		return 0, ErrNoSpace
 	}
 	batches := request.Batches[:w.countFittingBatches(open, request.Batches, indexed)]
-	buffers := make([][]byte, len(batches))
-	for position, b := range batches {
-		buffers[position] = b.Bytes
-	}
 	sizeBytes := batches[len(batches)-1].Range().End - open.end
-	err = open.Disk.TrackWrite(request.Class, sizeBytes, func() error { return w.writeAndSync(open, buffers) })
+	err = open.Disk.TrackWrite(request.Class, sizeBytes, func() error { return w.writeAndSync(open, batches) })
 	if err != nil {
 		w.abandonSegment(open, err)
 		return 0, err

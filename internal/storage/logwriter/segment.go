@@ -1,6 +1,9 @@
 package logwriter
 
 import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -41,15 +44,22 @@ func (o *openSegment) beginClose(idle []*openSegment) []*openSegment {
 	return append(idle, o)
 }
 
-// writeAndSync stores buffers at o.end, and creates the file if it is the first write.
-func (w *Writer) writeAndSync(o *openSegment, buffers [][]byte) (err error) {
+// writeAndSync stores batches at o.end, and creates the file if it is the first write.
+func (w *Writer) writeAndSync(o *openSegment, batches []*batch.Batch) (err error) {
+	buffers, storage := make([][]byte, len(batches)), make([]*buffer.Buffer, len(batches))
+	for position, b := range batches {
+		buffers[position], storage[position] = b.Bytes, b.Storage
+	}
+	if slices.Contains(storage, nil) {
+		storage = nil
+	}
 	isNew := o.file == nil
 	if isNew {
 		if o.file, err = w.createFile(o); err != nil {
 			return err
 		}
 	}
-	if err := filesystem.WriteAndSync(o.file, buffers, int64(o.end-o.Start)); err != nil || !isNew {
+	if err := filesystem.WriteSharedAndSync(o.file, buffers, storage, int64(o.end-o.Start)); err != nil || !isNew {
 		return err
 	}
 	return o.Disk.FileSystem.SyncDirectory(o.Directory())
