@@ -50,6 +50,8 @@ type catOptions struct {
 	reusesData, splitsFrames bool
 	// memoryBlobs and depth are catMemoryBlobs and catDepth, or less.
 	memoryBlobs, depth int
+	// heldFrameBytes is maxHeldFrameBytes, or less.
+	heldFrameBytes uint64
 }
 
 func (o *catOptions) validate() error {
@@ -76,7 +78,8 @@ func ResumeFrom(position *Position) CatOption {
 func ReuseData() CatOption { return func(o *catOptions) { o.reusesData = true } }
 
 // SplitFrames makes Cat return a large frame as consecutive Blobs of at most MaxBlobBytes, so that it
-// need not fit into memory. See Blob.Remaining. The iteration can fail between two of them.
+// need not fit into memory. See Blob.Remaining. The end of the context can stop the iteration between two
+// of them. So can a failed read, if the frame exceeds 256 MiB or with LowMemory.
 func SplitFrames() CatOption { return func(o *catOptions) { o.splitsFrames = true } }
 
 // LowMemory makes Cat use about 16 MiB, and 3 bytes for each blob of the prefix. It then
@@ -85,6 +88,7 @@ func LowMemory() CatOption {
 	return func(o *catOptions) {
 		o.memoryBlobs = lowMemoryBlobs
 		o.depth = 1
+		o.heldFrameBytes = 0
 	}
 }
 
@@ -108,7 +112,7 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth}
+	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth, heldFrameBytes: maxHeldFrameBytes}
 	for _, option := range options {
 		option(&settings)
 	}

@@ -20,6 +20,8 @@ const (
 	// built for a smaller window. Each has up to catBatchConcurrency requests.
 	catDepth            = 8
 	catBatchConcurrency = 16
+	// A split frame of up to maxHeldFrameBytes is fetched completely before its first piece is emitted.
+	maxHeldFrameBytes = 256 << 20
 )
 
 // fetchedRecord is a blob, or a part of a stream, on its way to the caller of Cat.
@@ -51,6 +53,8 @@ type catOutput struct {
 	sizeBytes, limitBytes uint64
 	// isSpread is true for a backlog of several batches, which all members serve. New blobs are visible at the tail first.
 	isSpread bool
+	// held has fetched records that wait for the rest of a frame.
+	held fetchedBatch
 	// frame has the earlier parts of a frame that is returned whole.
 	frame []byte
 }
@@ -82,7 +86,7 @@ func (o *catOutput) addGroup(group *assembly.Group) error {
 	if !o.isSelected(&group.Parts[0]) {
 		return o.client.checkDelivery(o.batches.ctx)
 	}
-	remainingBytes := measureParts(group)
+	remainingBytes := group.SizeBytes
 	for _, part := range group.Parts {
 		remainingBytes -= part.Length
 		if err := o.addRecord(fetchedRecord{Record: part, group: group, remainingBytes: remainingBytes}); err != nil {
@@ -90,13 +94,6 @@ func (o *catOutput) addGroup(group *assembly.Group) error {
 		}
 	}
 	return nil
-}
-
-func measureParts(group *assembly.Group) (sizeBytes uint64) {
-	for index := range group.Parts {
-		sizeBytes += group.Parts[index].Length
-	}
-	return sizeBytes
 }
 
 func (o *catOutput) addRecord(r fetchedRecord) (err error) {
@@ -153,18 +150,42 @@ func (o *catOutput) isWindowFull() bool {
 
 func (o *catOutput) emitBatch(batch fetchedBatch) error {
 	o.pendingSizes = o.pendingSizes[1:]
-	for index := range batch.records {
-		if err := o.emitRecord(&batch.records[index]); err != nil {
-			return err
-		}
+	// Only the first and the last frame of a batch can be incomplete.
+	readyCount := len(batch.records)
+	if last := &batch.records[readyCount-1]; last.remainingBytes > 0 && o.isHeld(last.group) {
+		readyCount = slices.IndexFunc(batch.records, func(r fetchedRecord) bool { return r.group == last.group })
 	}
-	// Otherwise the blobs share the buffers, which are left to the garbage collector.
+	if readyCount > 0 {
+		for _, records := range [][]fetchedRecord{o.held.records, batch.records[:readyCount]} {
+			for index := range records {
+				if err := o.emitRecord(&records[index]); err != nil {
+					return err
+				}
+			}
+		}
+		o.releaseBuffers(o.held.buffers)
+		o.held = fetchedBatch{}
+	}
+	if readyCount == len(batch.records) {
+		o.releaseBuffers(batch.buffers)
+	} else {
+		o.held = fetchedBatch{append(o.held.records, batch.records[readyCount:]...), append(o.held.buffers, batch.buffers...)}
+	}
+	return nil
+}
+
+// isHeld reports whether a failed read must not leave the caller with some pieces of the frame of group.
+func (o *catOutput) isHeld(group *assembly.Group) bool {
+	return o.settings.splitsFrames && group.SizeBytes <= o.settings.heldFrameBytes
+}
+
+// releaseBuffers does nothing if the caller keeps the blobs, which share those buffers.
+func (o *catOutput) releaseBuffers(buffers []*buffer.Buffer) {
 	if o.settings.reusesData {
-		for _, piece := range batch.buffers {
+		for _, piece := range buffers {
 			piece.Release()
 		}
 	}
-	return nil
 }
 
 func newBlob(r *ordering.Record, data []byte) Blob {

@@ -273,3 +273,17 @@ func TestFollowerReturnsAKnownWritersFrameAfterOneScan(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedReadReturnsNoPieceOfASplitFrame(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		large := strings.Repeat("x", 3*minPieceBytes)
+		m.openStream(c, StreamConfig{}).storeFrames("a", large, large)
+		smallBatches := func(o *catOptions) { o.depth = 1000 }
+		last := m.chains[0].payloads[len(m.chains[0].payloads)-1]
+		last[0]++
+		pieces, err := m.catFrames(c, &Position{}, SplitFrames(), ReuseData(), smallBatches)
+		if actual := strings.Join(pieces, ""); err == nil || len(pieces) < 3 || actual != "a"+large {
+			t.Errorf("%d pieces have %d bytes, %v; expected the intact frames and an error", len(pieces), len(actual), err)
+		}
+	})
+}

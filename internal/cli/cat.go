@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -92,22 +93,15 @@ func (c *catCommand) Run(env *environment) error {
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
 			options = append(options, client.Follow())
 		}
-		isEmpty := true
-		for blob, err := range store.Cat(ctx, c.Prefix, options...) {
-			isEmpty = false
-			if err == nil {
-				err = output.writeBlob(blob)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if isEmpty {
+		isEmpty, err := output.copyBlobs(ctx, store, c.Prefix, options)
+		if isEmpty && err == nil {
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
 		}
-		return nil
+		return err
 	})
 	switch {
+	case output.isInFrame:
+		err = fmt.Errorf("the output ends inside a frame: %w", err)
 	case c.Follow && ctx.Err() != nil:
 		err = nil // A signal is the normal end of --follow.
 	case err != nil && ctx.Err() != nil:
@@ -247,6 +241,37 @@ func (o *blobOutput) savePosition() error {
 		return fmt.Errorf("save --position-file %q: %w", o.positionPath, err)
 	}
 	return nil
+}
+
+// copyBlobs writes what Cat returns. The end of ctx stops it only between two blobs or frames.
+func (o *blobOutput) copyBlobs(ctx context.Context, store *client.Client, prefix string, options []client.CatOption) (isEmpty bool, err error) {
+	catContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	// isSplit is set before a check of ctx, so either that check or this function sees the other.
+	var isSplit atomic.Bool
+	defer context.AfterFunc(ctx, func() {
+		if !isSplit.Load() {
+			cancel()
+		}
+	})()
+	isEmpty = true
+	for blob, err := range store.Cat(catContext, prefix, options...) {
+		isEmpty = false
+		isSplit.Store(blob.Remaining > 0)
+		if err == nil && !o.isInFrame {
+			err = ctx.Err()
+		}
+		if err == nil {
+			err = o.writeBlob(blob)
+		}
+		if err == nil && !o.isInFrame {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return isEmpty, nil
 }
 
 func (o *blobOutput) writeBlob(blob client.Blob) error {

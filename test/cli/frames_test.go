@@ -21,11 +21,12 @@ import (
 
 func TestStreams(t *testing.T) {
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
-		"frames of any size":   testFramesOfAnySize,
-		"fixed and any frames": testUnframedInput,
-		"bad input":            testBadStreamInput,
-		"position":             testFramePosition,
-		"killed writer":        testKilledStreamWriter,
+		"frames of any size":    testFramesOfAnySize,
+		"fixed and any frames":  testUnframedInput,
+		"bad input":             testBadStreamInput,
+		"position":              testFramePosition,
+		"signal inside a frame": testSignalInsideAFrame,
+		"killed writer":         testKilledStreamWriter,
 	})
 }
 
@@ -162,6 +163,22 @@ func testFramePosition(s *shell) {
 	testutil.RequireNoError(s, stdin.Close())
 	writer.requireSuccess()
 	s.expectOutput("", "cat", "position", "--position-file", "position.json")
+}
+
+// testSignalInsideAFrame stops a follower whose consumer has read one byte of a frame of several parts.
+func testSignalInsideAFrame(s *shell) {
+	frames := []string{generateContent(1, 20<<20), generateContent(2, 20<<20)}
+	s.newCommand("stream", "signal", "--framed").withInput(encodeFrames(frames...)).requireSuccess()
+	follower := s.newCommand("cat", "signal", "--framed", "--follow", "--position-file", "position.json")
+	_, output := follower.startWithPipes()
+	_, err := output.Peek(1)
+	testutil.RequireNoError(s, errors.Join(err, follower.Process.Signal(syscall.SIGTERM)))
+	first, err := io.ReadAll(output)
+	testutil.RequireNoError(s, err)
+	follower.requireSuccess()
+	if actual := string(first) + s.run("cat", "signal", "--framed", "--position-file", "position.json"); actual != encodeFrames(frames...) {
+		s.Errorf("the two runs wrote %d and %d bytes, expected each frame once", len(first), len(actual)-len(first))
+	}
 }
 
 // testKilledStreamWriter continues with the frame that each new process names.

@@ -26,6 +26,8 @@ const (
 // Group is one frame with all of its parts, or one part with all of its frames.
 type Group struct {
 	Parts []ordering.Record
+	// SizeBytes is the total length of Parts.
+	SizeBytes uint64
 	// Layout is that of the last part. Its Frames are empty if the group is one frame.
 	Layout record.Part
 	// Processed has the indexes of the frames that an earlier reader has returned.
@@ -196,6 +198,7 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 	a.copies = nil
 	for sequence := w.next; sequence < w.missing; sequence++ {
 		group.Parts = append(group.Parts, w.waiting[sequence].Record)
+		group.SizeBytes += w.waiting[sequence].Length
 		w.rememberPart(w.waiting[sequence])
 		delete(w.waiting, sequence)
 	}
