@@ -36,6 +36,11 @@ The table's interface is not small. It is the list of what the other parts did t
 - **Recovery in `extent`.** It would have saved about ten exported methods, and rebuilt most of the old type under another name.
 - **Lists of views.** A `View` of each extent of a full server takes tens of MB, and one log can have them all. So a query is an iterator under the mutex, or a method of the table.
 
+## No setters
+
+The store got three callbacks through setters, two of them in unsynchronized fields with a required order of calls. They are now `storage.Config.Chain`, and the server opens its store
+through `server.Config.OpenStore`. Passing data down was rejected: the committed length changes with every batch, and a copy of the declared losses could be stale when a restore discards a file.
+
 ## What the separate mutexes cost
 
 The simulation never preempts a task at a mutex, so it cannot check these. Each former critical section that spanned two parts now depends on an order:

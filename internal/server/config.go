@@ -28,12 +28,13 @@ type Config struct {
 	Runtime  platform.Runtime
 	Network  platform.Network
 	Registry registry.Registry
-	// Listener is bound to the server's address before Store is opened. Holding
+	// Listener is bound to the server's address before the store is opened. Holding
 	// both fences the previous process.
 	Listener platform.Listener
-	// Store is open. New recovers it, and the caller closes it after Server.Close.
-	Store  *storage.Store
-	Logger *slog.Logger
+	// OpenStore opens the store with that value of storage.Config.Chain. New calls it
+	// once and recovers the store. The caller closes the store after Server.Close.
+	OpenStore func(storage.Chain) (*storage.Store, error)
+	Logger    *slog.Logger
 	// Authenticate may be nil, which makes every caller a member.
 	Authenticate Authenticator
 	// Audit may be nil.

@@ -17,7 +17,7 @@ func (s *Server) listLosses(request protocol.LossRequest) (protocol.LossResponse
 	case view.Projection == nil:
 		return protocol.LossResponse{}, protocol.Errorf(protocol.Unavailable, "%s knows no epoch", s.config.Name)
 	}
-	watermark := s.config.Store.State(view.Projection.ID()).RecordedWatermark
+	watermark := s.store.State(view.Projection.ID()).RecordedWatermark
 	if view.Replica != nil {
 		watermark = view.Replica.Watermark()
 	}
@@ -32,7 +32,7 @@ func (s *Server) verifyReplica(request protocol.VerifyRequest) (protocol.VerifyR
 		if metadataBytes, err = s.repairMetadata(); err != nil {
 			return protocol.VerifyResponse{}, err
 		}
-		s.config.Store.AdoptFiles(s.epochs.View().History.FinalLengths())
+		s.store.AdoptFiles(s.epochs.View().History.FinalLengths())
 	}
 	response, err := s.repairer.Verify(request)
 	response.CheckedBytes += metadataBytes
@@ -56,7 +56,7 @@ func (s *Server) checkDiskLossReported(history *cluster.History) error {
 	if chain == nil || chain.FindServer(name) == nil {
 		return nil
 	}
-	health := s.config.Store.Health()
+	health := s.store.Health()
 	diskIDs, _ := protocol.ListDiskIDs(health.Disks)
 	// The store learns a declaration later than the topology does.
 	diskIDs = slices.DeleteFunc(diskIDs, func(id string) bool { return slices.Contains(chain.FindServer(name).LostDisks, id) })

@@ -8,13 +8,13 @@ const rateCheckpointInterval = time.Minute
 // runRateCheckpoints loads the write rates of earlier processes, and then saves the current ones until the server stops.
 func (s *Server) runRateCheckpoints() {
 	meter := &s.manager.Peaks
-	number, encoded := s.config.Store.LoadRateCheckpoint()
+	number, encoded := s.store.LoadRateCheckpoint()
 	meter.MergeCheckpoint(encoded)
 	var savedCount uint64
 	for !s.tasks.IsStopped() {
 		if changeCount := meter.ChangeCount(); changeCount != savedCount {
 			number++
-			if err := s.config.Store.SaveRateCheckpoint(number, meter.EncodeCheckpoint()); err != nil {
+			if err := s.store.SaveRateCheckpoint(number, meter.EncodeCheckpoint()); err != nil {
 				s.config.Logger.Warn("saving the write rates failed", "error", err)
 			}
 			savedCount = changeCount

@@ -72,9 +72,9 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 
 		protocol.TypeReportDamage: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
 		protocol.TypeListRecords:  {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
-		protocol.TypeListPackRows: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.config.Store.ListPackRows)},
+		protocol.TypeListPackRows: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.store.ListPackRows)},
 
-		protocol.TypeListRetainedNames: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.config.Store.ListRetainedNames)},
+		protocol.TypeListRetainedNames: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.store.ListRetainedNames)},
 	}
 }
 
@@ -208,7 +208,7 @@ func (s *Server) handleRegistryStatus(_ *session, request *transport.Request) er
 func (s *Server) pageHistory(request protocol.HistoryRequest) protocol.HistoryResponse {
 	history := s.epochs.View().History
 	page := history.Page(request.FromEpoch, protocol.MaxHistoryPage)
-	highest := max(history.Length(), s.config.Store.HighestStoredEpoch())
+	highest := max(history.Length(), s.store.HighestStoredEpoch())
 	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page), HighestStoredEpoch: highest}
 }
 

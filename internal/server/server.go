@@ -54,6 +54,7 @@ import (
 // Server is one storage server. It may crash at any time, so Close saves nothing.
 type Server struct {
 	config Config
+	store  *storage.Store
 	// incarnation is drawn at random for each process, so a restarted server is a
 	// member of no existing epoch.
 	incarnation uint64
@@ -82,38 +83,46 @@ type Server struct {
 	logWrites, markWrites stats.DiskTimer
 }
 
-// New recovers the store and returns a server that is not a member of any epoch.
+// New opens and recovers the store, and returns a server that is not a member of any epoch.
 func New(config Config) (*Server, error) {
-	s := &Server{
-		config: config, incarnation: max(config.Runtime.Uint64(), 1), tasks: platform.NewTaskGroup(config.Runtime),
+	var s *Server
+	store, err := config.OpenStore(storage.Chain{
+		MayHaveImitations:   func(log cluster.EpochID) bool { return s.epochs.MayHaveImitations(log) },
+		FindCommittedLength: func(log cluster.EpochID) storage.CommittedLength { return s.repairer.FindCommittedLength(log) },
+		ListWaived:          func(epochNumber uint64) rangeset.Set { return s.waivers.ListEverWaived(epochNumber) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	s = &Server{
+		config: config, store: store, incarnation: max(config.Runtime.Uint64(), 1), tasks: platform.NewTaskGroup(config.Runtime),
 		registry: &stats.CountingRegistry{Registry: config.Registry}, transport: transport.NewServer(config.Runtime, config.Logger),
 	}
 	s.transport.Admission = admission.NewController(config.Runtime, max(config.MemoryDivisor, 1))
 	s.topology = topology.NewTracker(topology.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
-		Registry: s.registry, Store: config.Store,
+		Registry: s.registry, Store: s.store,
 	})
-	var err error
 	s.epochs, err = epoch.Open(epoch.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation, Sizes: config.Sizes, BundleEpochCount: config.BundleEpochCount,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
-		Registry: s.registry, Store: config.Store, Topology: s.topology, LogWrites: &s.logWrites, MarkWrites: &s.markWrites,
+		Registry: s.registry, Store: s.store, Topology: s.topology, LogWrites: &s.logWrites, MarkWrites: &s.markWrites,
 		IngestLimit: func() *uint64 { return s.manager.IngestLimit() },
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.store.Recover(s.epochs.View().History.FinalLengths())
 	if err := s.loadClusterMap(); err != nil {
 		return nil, fmt.Errorf("load the stored cluster map: %w", err)
 	}
 	s.repairer = repair.New(repair.Config{
 		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs,
-		Inventory: config.Store, Reader: config.Store, Writer: config.Store, Restorer: config.Store,
-		Salvager: config.Store, LossRecords: config.Store, Scrubber: config.Store,
+		Inventory: s.store, Reader: s.store, Writer: s.store, Restorer: s.store,
+		Salvager: s.store, LossRecords: s.store, Scrubber: s.store,
 	})
-	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology})
-	s.waivers = &waiver.Tracker{Config: waiver.Config{Store: config.Store, Epochs: s.epochs, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged}}
-	config.Store.SetWaiverSource(s.waivers.ListEverWaived)
+	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: s.store, Topology: s.topology})
+	s.waivers = &waiver.Tracker{Config: waiver.Config{Store: s.store, Epochs: s.epochs, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged}}
 	slotConfig := handover.Config{Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs, Finder: s.finder}
 	s.slots = handover.NewResolver(slotConfig)
 	slotConfig.Runtime = s.tasks
@@ -121,7 +130,7 @@ func New(config Config) (*Server, error) {
 	s.manager = manager.New(manager.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
-		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites, MarkWrites: &s.markWrites,
+		Registry: s.registry, Store: s.store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites, MarkWrites: &s.markWrites,
 		ListWaiverChanges: s.waivers.ListChanges,
 		Handovers:         s.handovers, LastAcceptTime: s.transport.LastAcceptTime, ReportDelayedCommit: s.transport.Congestion.ReportDelayedCommit,
 	})
@@ -132,14 +141,14 @@ func New(config Config) (*Server, error) {
 		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent,
 	})
 	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Reads: &s.reads})
-	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: config.Store, ListLogs: s.listCommittedLogs})
+	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: s.store, ListLogs: s.listCommittedLogs})
 	s.epochWaiters = epochWaiters{tasks: s.tasks, epochs: s.epochs}
 	s.routes = s.buildRoutes()
 	return s, nil
 }
 
 func (s *Server) loadClusterMap() error {
-	encoded := s.config.Store.LoadClusterMap()
+	encoded := s.store.LoadClusterMap()
 	if encoded == nil {
 		return nil
 	}
@@ -156,7 +165,7 @@ func (s *Server) Run() error {
 	s.tasks.Go(s.topology.RefreshStoredMap)
 	s.tasks.Go(s.manager.Run)
 	s.tasks.Go(s.repairer.Run)
-	s.config.Store.StartArchiver(s.repairer.FindCommittedLength)
+	s.store.StartArchiver()
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		s.repairer.StartScrubbers(rate)
 	}

@@ -74,14 +74,15 @@ func newServer(t *testing.T, name string, epochs registry.Registry) *Server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	disks := memoryfilesystem.New()
-	store, err := storage.Open(storage.Config{
-		ClusterID: servertest.ClusterID, ServerName: name, Directories: []string{"/data"}, FormatEmpty: true, ReserveBytes: 64 << 10,
-		Runtime: platform.System{}, FileSystem: disks, OpenCatalog: memorycatalog.NewOpener(platform.System{}, disks),
-	})
-	testutil.RequireNoError(t, err)
+	openStore := func(chain storage.Chain) (*storage.Store, error) {
+		return storage.Open(storage.Config{
+			ClusterID: servertest.ClusterID, ServerName: name, Directories: []string{"/data"}, FormatEmpty: true, ReserveBytes: 64 << 10,
+			Runtime: platform.System{}, FileSystem: disks, OpenCatalog: memorycatalog.NewOpener(platform.System{}, disks), Chain: chain,
+		})
+	}
 	s, err := New(Config{
 		ClusterID: servertest.ClusterID, Name: name, Runtime: platform.System{}, Network: platform.TCP{}, Logger: servertest.Logger,
-		Registry: epochs, Listener: loopbackListener{listener}, Store: store, ScrubBytesPerSecond: 1,
+		Registry: epochs, Listener: loopbackListener{listener}, OpenStore: openStore, ScrubBytesPerSecond: 1,
 	})
 	testutil.RequireNoError(t, err)
 	return s
@@ -90,7 +91,7 @@ func newServer(t *testing.T, name string, epochs registry.Registry) *Server {
 func closeServer(t *testing.T, s *Server) {
 	t.Helper()
 	testutil.RequireNoError(t, s.Close())
-	testutil.RequireNoError(t, s.config.Store.Close())
+	testutil.RequireNoError(t, s.store.Close())
 }
 
 // listGoroutines returns the stack of each goroutine, by the first words of that, which hold its ID.

@@ -36,10 +36,10 @@ func (s *Server) confirmStatus() protocol.ServerStatus {
 // Status returns this server's view of itself. It does not block.
 func (s *Server) Status() protocol.ServerStatus {
 	view := s.epochs.View()
-	snapshot, health, deficit := s.topology.Snapshot(), s.config.Store.Health(), s.repairer.MeasureDeficit(view)
+	snapshot, health, deficit := s.topology.Snapshot(), s.store.Health(), s.repairer.MeasureDeficit(view)
 	status := protocol.ServerStatus{
 		Name: s.config.Name, ClusterID: s.config.ClusterID, Incarnation: s.incarnation, MapVersion: snapshot.MapVersion(), MapFormat: cluster.LatestFormat,
-		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.config.Store.UnarchivedBytes(),
+		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.store.UnarchivedBytes(),
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
 		Memory: s.Admission().Status(), PeakRates: s.manager.Peaks.ListPeaks(), CountsFailedDisks: true,

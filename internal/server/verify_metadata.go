@@ -8,7 +8,7 @@ import (
 
 // repairMetadata rewrites from memory the damaged files that the next start needs, and returns their size. It blocks.
 func (s *Server) repairMetadata() (damagedBytes uint64, err error) {
-	store := s.config.Store
+	store := s.store
 	addResult := func(sizeBytes uint64, repairError error) {
 		damagedBytes += sizeBytes
 		err = errors.Join(err, repairError)

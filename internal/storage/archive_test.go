@@ -51,6 +51,7 @@ func runArchiveMachine(t *testing.T, archiveDiskCount int, test func(m *archiveM
 			m.config.ArchiveDirectories = append(m.config.ArchiveDirectories, fmt.Sprintf("/data/archive%d", number))
 		}
 		m.committed.Store(&storage.CommittedLength{})
+		m.config.Chain.FindCommittedLength = func(cluster.EpochID) storage.CommittedLength { return *m.committed.Load() }
 		test(m)
 	})
 }
@@ -58,7 +59,7 @@ func runArchiveMachine(t *testing.T, archiveDiskCount int, test func(m *archiveM
 func (m *archiveMachine) start() {
 	m.t.Helper()
 	m.machine.start()
-	m.StartArchiver(func(cluster.EpochID) storage.CommittedLength { return *m.committed.Load() })
+	m.StartArchiver()
 }
 
 func (m *archiveMachine) sealLog() {

@@ -139,11 +139,11 @@ func TestIdleArchiverExaminesOnlyTheLiveLogAndRarely(t *testing.T) {
 		}
 		live := m.expected.addLog(2, 0)
 		var callCount atomic.Int64
-		m.machine.start()
-		m.StartArchiver(func(log cluster.EpochID) storage.CommittedLength {
+		m.config.Chain.FindCommittedLength = func(log cluster.EpochID) storage.CommittedLength {
 			callCount.Add(1)
 			return storage.CommittedLength{Bytes: m.expected.visibleLength(log), IsFinal: log != live.id}
-		})
+		}
+		m.start()
 		for _, log := range m.expected.logs {
 			m.writeLog(log)
 		}

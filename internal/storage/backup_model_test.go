@@ -80,7 +80,7 @@ func (m *backupModel) runProcess() {
 	if !hasReadErrors {
 		m.checkHeldBatchesAreIntact()
 	}
-	m.StartArchiver(func(cluster.EpochID) storage.CommittedLength { return *m.committed.Load() })
+	m.StartArchiver()
 	for range m.random.IntN(12) {
 		m.runStep()
 	}

@@ -37,8 +37,8 @@ func TestSalvageResumesOnlyBeyondAmbiguousBatches(t *testing.T) {
 	last := log.addBlob([]byte("beyond the gap"), 0).Range()
 	clear(log.data[enclosing.Start:][:batch.SectorBytes])
 	runMachine(t, 1, func(m *machine) {
+		m.config.Chain.MayHaveImitations = allowImitations
 		m.start()
-		m.SetImitationSource(allowImitations)
 		fetchNoRecords := func(rangeset.Range) protocol.RecordList { return protocol.RecordList{} }
 		m.check(m.SalvageGap(log.id, rangeset.Range{End: log.length()}, newFetch(log.data), fetchNoRecords))
 		if actual, expected := m.State(log.id).Indexed, (rangeset.Set{{End: enclosing.Start}, last}); !slices.Equal(actual, expected) {
@@ -50,8 +50,8 @@ func TestSalvageResumesOnlyBeyondAmbiguousBatches(t *testing.T) {
 func TestDamageOfAnIndexedBatchCoversItsImitation(t *testing.T) {
 	log, enclosing := newImitableLog(t)
 	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.config.Chain.MayHaveImitations = allowImitations
 		m.prepareOldLog(log)
-		m.SetImitationSource(allowImitations)
 		m.disks.Overwrite(m.findFiles(`\.log$`)[0], int64(enclosing.Start), make([]byte, batch.SectorBytes))
 		expectDamage := func(step string) {
 			if actual := m.State(log.id).Damaged; !slices.Equal(actual, rangeset.Set{enclosing}) {
@@ -77,10 +77,10 @@ func TestDamageOfAnIndexedBatchCoversItsImitation(t *testing.T) {
 func TestPackWithoutTheMetadataOfABatchListsNoImitation(t *testing.T) {
 	log, enclosing := newImitableLog(t)
 	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.config.Chain.MayHaveImitations = allowImitations
 		m.prepareOldLog(log)
 		m.sealLog()
 		waitForBackgroundTasks()
-		m.SetImitationSource(allowImitations)
 		path := m.findFiles(`\.pack$`)[0]
 		m.disks.Overwrite(path, int64(bytes.Index(m.disks.Content(path), []byte(log.batches[1].Entries[0].Name))), []byte("damage"))
 		if _, end, _ := m.ListRecords(log.id, rangeset.Range{Start: enclosing.Start, End: log.length()}); end != enclosing.End {

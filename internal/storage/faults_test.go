@@ -221,6 +221,7 @@ func (r *faultRun) startProcess() {
 	r.process, r.store, r.onCatalogFailure = r.NewProcess("server"), nil, nil
 	config := r.config
 	config.Runtime = r.process
+	config.Chain.FindCommittedLength = r.findCommitted
 	config.OpenCatalog = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
 		r.onCatalogFailure = onFailure
 		return memorycatalog.NewOpener(config.Runtime, r.disks)(directory, queue, onFailure)
@@ -231,7 +232,7 @@ func (r *faultRun) startProcess() {
 			r.Sleep(500 * time.Millisecond)
 		}
 		store.Recover(r.finalLengths)
-		store.StartArchiver(r.findCommitted)
+		store.StartArchiver()
 		r.store, r.config.FormatEmpty = store, false
 	})
 }

@@ -41,10 +41,13 @@ func measureLiveLog(b *testing.B, w *workload, hasArchive bool) {
 	if hasArchive {
 		config.ArchiveDirectories, config.PackBytes = []string{filepath.Join(b.TempDir(), "archive")}, 1<<30
 	}
+	var committedBytes atomic.Uint64
+	config.Chain.FindCommittedLength = func(cluster.EpochID) storage.CommittedLength {
+		return storage.CommittedLength{Bytes: committedBytes.Load()}
+	}
 	store := openStore(b, config)
 	defer store.Close()
-	var committedBytes atomic.Uint64
-	store.StartArchiver(func(cluster.EpochID) storage.CommittedLength { return storage.CommittedLength{Bytes: committedBytes.Load()} })
+	store.StartArchiver()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var buildTime, writeTime time.Duration

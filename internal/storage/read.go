@@ -45,7 +45,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		defer handle.Release()
 	}
 	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, run) }
-	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.listWaived}
+	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.config.Chain.ListWaived}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
 	}
@@ -66,11 +66,6 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		}
 	}
 	return search.Finish()
-}
-
-// SetWaiverSource tells lookups which lost ranges were waived. It must precede them. listWaived must take no lock.
-func (s *Store) SetWaiverSource(listWaived func(epochNumber uint64) rangeset.Set) {
-	s.listWaived = listWaived
 }
 
 // newCatalogRead returns a function that reads the catalog rows that query needs.

@@ -62,11 +62,6 @@ func (s *Store) markRecovered() {
 	}
 }
 
-// SetImitationSource tells scans in which logs a payload may be a valid batch for its position. It must precede Recover.
-func (s *Store) SetImitationSource(mayHaveImitations func(cluster.EpochID) bool) {
-	s.mayHaveImitations = mayHaveImitations
-}
-
 // recoverAllDisks examines the usable disks. A failed one counts only once it works and has been read.
 func (s *Store) recoverAllDisks(handle *catalog.Handle) {
 	s.recoverDisks(handle, s.disks.StartRecoveryPass(), s.finalLengths)

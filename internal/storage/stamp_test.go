@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -261,8 +260,9 @@ func TestArchivingKeepsALongerSegment(t *testing.T) {
 		// The first extent fills a pack, and the log goes on.
 		m.kill()
 		m.config.PackBytes = 2 * reuseBatchBytes
+		m.committed.Store(&storage.CommittedLength{Bytes: log.length()})
 		m.startWithTruncatedLength(log)
-		m.StartArchiver(func(cluster.EpochID) storage.CommittedLength { return storage.CommittedLength{Bytes: log.length()} })
+		m.StartArchiver()
 		time.Sleep(time.Minute)
 		if packs := m.findFiles(`logs/0000000002-.*\.pack$`); len(packs) != 1 {
 			m.t.Fatalf("packs = %q, expected one", packs)

@@ -101,6 +101,7 @@ type Config struct {
 	FileSystem  filesystem.FileSystem
 	Logger      *slog.Logger
 	OpenCatalog catalog.Opener
+	Chain       Chain
 
 	// SegmentBytes is the size at which a segment is closed. Zero means 256 MiB.
 	SegmentBytes uint64
@@ -147,13 +148,7 @@ type Store struct {
 
 	runs           *runCache
 	checksumErrors atomic.Uint64
-	// committedSource is the argument of StartArchiver.
-	committedSource atomic.Pointer[func(cluster.EpochID) CommittedLength]
-	// listWaived is the argument of SetWaiverSource, or nil.
-	listWaived func(epochNumber uint64) rangeset.Set
-	// mayHaveImitations is the argument of SetImitationSource, or nil.
-	mayHaveImitations func(cluster.EpochID) bool
-	retained          retainedState
+	retained       retainedState
 	// extentMutex is the mutex of extents and of the disks' owner.
 	extentMutex sync.Mutex
 	// finalLengths is not modified after Recover. isRecovered is set at its end, with extentMutex held.
@@ -175,6 +170,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.PackBytes = cmp.Or(config.PackBytes, defaultPackBytes)
+	config.Chain = config.Chain.withDefaults()
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
@@ -215,22 +211,22 @@ func (s *Store) createParts() {
 		Catalog: s.catalog, Files: s.files, Packs: s.packs, ChecksumErrors: &s.checksumErrors, Mutex: &s.extentMutex,
 		OnChange:          func(e *extent.Extent, file segment.Segment, isPack bool) { s.archiver.NoteChange(e, file, isPack) },
 		FindRetainedNames: func(log cluster.EpochID) *index.RetainedNames { return s.getRetainedLogs()[log] },
-		MayHaveImitations: func(log cluster.EpochID) bool { return s.mayHaveImitations != nil && s.mayHaveImitations(log) },
+		MayHaveImitations: config.Chain.MayHaveImitations,
 	})
 	s.extentMethods = s.extents
 	s.reclaimer = reclaim.New(reclaim.Config{
 		Logger: s.logger, Tasks: s.tasks, Disks: s.disks, Catalog: s.catalog, Files: s.files, Extents: s.extents, Writer: s.writer,
-		FindCommitted: s.findCommitted,
+		FindCommitted: config.Chain.FindCommittedLength,
 	})
 	s.Service = restore.New(restore.Config{
 		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, Logger: s.logger, Disks: s.disks, Catalog: s.catalog, Files: s.files,
-		Packs: s.packs, Extents: s.extents, Reclaimer: s.reclaimer, FindCommitted: s.findCommitted, DiscardCatalog: s.discardCatalog,
+		Packs: s.packs, Extents: s.extents, Reclaimer: s.reclaimer, FindCommitted: config.Chain.FindCommittedLength, DiscardCatalog: s.discardCatalog,
 		WaitForLogSpace:  func() { s.archiver.WaitForLogSpace() },
 		CountArchiveJobs: func(d *disk.Disk) int { return s.archiver.CountJobs(d) },
 	})
 	s.archiver = archive.New(archive.Config{
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks,
-		Catalog: s.catalog, Packs: s.packs, Extents: s.extents, Reclaimer: s.reclaimer, Restorer: s.Service, FindCommitted: s.findCommitted,
+		Catalog: s.catalog, Packs: s.packs, Extents: s.extents, Reclaimer: s.reclaimer, Restorer: s.Service, FindCommitted: config.Chain.FindCommittedLength,
 	})
 }
 
@@ -251,20 +247,8 @@ func (s *Store) withMutex(action func()) {
 	action()
 }
 
-// findCommitted knows of nothing committed before StartArchiver. It must be called without the mutex.
-func (s *Store) findCommitted(log cluster.EpochID) CommittedLength {
-	if find := s.committedSource.Load(); find != nil {
-		return (*find)(log)
-	}
-	return CommittedLength{}
-}
-
-// StartArchiver starts to pack what findCommitted reports, if the store has archive disks. It must be
-// called once, after Recover. findCommitted must not block, and is called without a lock of the store.
-func (s *Store) StartArchiver(findCommitted func(cluster.EpochID) CommittedLength) {
-	s.committedSource.Store(&findCommitted)
-	s.archiver.Start()
-}
+// StartArchiver starts to pack what Config.Chain reports as committed, if the store has archive disks. It must be called once, after Recover.
+func (s *Store) StartArchiver() { s.archiver.Start() }
 
 // WakeArchiver follows a new seal, which makes the rest of its log ready for the archiver.
 func (s *Store) WakeArchiver() { s.archiver.Wake() }

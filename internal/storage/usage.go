@@ -86,7 +86,7 @@ func (s *Store) readPackWrites(view extent.View, r rangeset.Range) (WriteSource,
 	if err != nil {
 		return nil, err
 	}
-	if summary.IsPartial && !s.findCommitted(view.Segment.Log).Lost.Contains(r) {
+	if summary.IsPartial && !s.config.Chain.FindCommittedLength(view.Segment.Log).Lost.Contains(r) {
 		return nil, fmt.Errorf("%w: damage hides records of %s", pack.ErrCorrupt, view.Segment.Path())
 	}
 	var partialWrites []usage.Write

@@ -47,7 +47,7 @@ var _ = registerMutants([]mutant{
 		{"storage/recover.go", "return s.extents.MayFillGap(", "return len(files.Indexes) == 0 && s.extents.MayFillGap("},
 	}},
 	{"R17", "A verification adopts no file", nameScript("TestVerifyAdoptsAPackThatIsCopiedIntoARunningServer"), []edit{
-		{"server/loss.go", "s.config.Store.AdoptFiles(s.epochs.View().History.FinalLengths())", ""},
+		{"server/loss.go", "s.store.AdoptFiles(s.epochs.View().History.FinalLengths())", ""},
 	}},
 	{"R17", "A power loss brings back a pack that a segment has replaced", nameScript("TestPackIsCompletedFromSegmentsThatLackOneBatch"), []edit{
 		{"storage/restore/packrestore.go", "_ = old.Disk.Bind(diskqueue.Repair).SyncDirectory(old.Directory())", ""},

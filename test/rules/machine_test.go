@@ -114,13 +114,13 @@ func (m *machine) runServer(sockets platform.Network, formatEmpty bool) error {
 	if m.configureStore != nil {
 		m.configureStore(&config)
 	}
-	store, err := storage.Open(config)
-	if err != nil {
-		return err
+	openStore := func(chain storage.Chain) (*storage.Store, error) {
+		config.Chain = chain
+		return storage.Open(config)
 	}
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Listener: listener,
-		Registry: registryClient{&s.registry, m}, Store: store, Logger: logger, ScrubBytesPerSecond: m.scrubBytesPerSecond,
+		Registry: registryClient{&s.registry, m}, OpenStore: openStore, Logger: logger, ScrubBytesPerSecond: m.scrubBytesPerSecond,
 	})
 	if err != nil {
 		return err

@@ -190,9 +190,7 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 	if serverConfig.Listener, err = serverConfig.Network.Listen(config.Address); err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if serverConfig.Store, err = openStore(config); err != nil {
-		return nil, err
-	}
+	serverConfig.OpenStore = func(chain storage.Chain) (*storage.Store, error) { return openStore(config, chain) }
 	var store *client.Client
 	serverConfig.EndsVersion1Object = func(ctx context.Context, compare *protocol.CompareRequest) (bool, error) {
 		return store.EndsVersion1Object(ctx, client.Receipt{File: compare.Name, Offset: int64(compare.Offset), Length: int64(compare.Length)})
@@ -205,11 +203,11 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 	return storageServer, err
 }
 
-func openStore(config Config) (*storage.Store, error) {
+func openStore(config Config, chain storage.Chain) (*storage.Store, error) {
 	return storage.Open(storage.Config{
 		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
-		FormatEmpty: config.FormatEmpty,
-		Runtime:     platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
+		FormatEmpty: config.FormatEmpty, Chain: chain,
+		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, ReserveBytes: config.ReserveBytes,
 	})
 }

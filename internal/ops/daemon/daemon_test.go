@@ -42,4 +42,3 @@ func TestValidateGuardsListenersAndIdentity(t *testing.T) {
 		}
 	}
 }
-

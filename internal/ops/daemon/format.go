@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -27,7 +28,7 @@ func Format(config Config, replacesLogDisks bool, lostDiskIDs ...string) error {
 		}
 	}
 	config.FormatEmpty = true
-	store, err := openStore(config)
+	store, err := openStore(config, storage.Chain{})
 	if err != nil {
 		return err
 	}

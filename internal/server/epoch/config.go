@@ -41,8 +41,6 @@ type Store interface {
 	PutProjectionBundle(first, last uint64, encoded []byte, newEntries [][]byte) error
 	PutProjection(number uint64, encoded []byte) error
 	DiscardProjections(fromNumber uint64) error
-	SetImitationSource(mayHaveImitations func(cluster.EpochID) bool)
-	Recover(finalLengths map[cluster.EpochID]uint64)
 	State(log cluster.EpochID) storage.LogState
 	Write(batches []*batch.Batch) error
 	WriteMark(log cluster.EpochID, offset uint64) error

@@ -62,7 +62,7 @@ type Tracker struct {
 	subscribers []platform.Signal
 }
 
-// Open loads the projection store and recovers the logs.
+// Open loads the projection store. The caller then recovers the logs, before it calls a method that accesses one.
 func Open(config Config) (*Tracker, error) {
 	history, err := loadHistory(config.Store)
 	if err != nil {
@@ -71,13 +71,12 @@ func Open(config Config) (*Tracker, error) {
 	history = config.storeBundles(history, history.Length())
 	t := &Tracker{Config: config, catchUpSignal: config.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
 	t.view.Store(&View{History: history, Projection: history.Latest()})
-	config.Store.SetImitationSource(t.mayHaveImitations)
 	config.Store.RemoveFinalMarks(history.IsFinal)
-	config.Store.Recover(history.FinalLengths())
 	return t, nil
 }
 
-func (t *Tracker) mayHaveImitations(log cluster.EpochID) bool {
+// MayHaveImitations reports whether a payload in log may be a valid batch for its position.
+func (t *Tracker) MayHaveImitations(log cluster.EpochID) bool {
 	history := t.View().History
 	return history.Contains(log) && history.Find(log.Number).MayHaveImitations()
 }

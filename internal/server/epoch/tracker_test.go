@@ -23,8 +23,6 @@ type fakeStore struct {
 
 func (*fakeStore) LoadProjections() (bundles, entries [][]byte)     { return nil, nil }
 func (*fakeStore) LoadProjectionFile(uint64) (bundle, entry []byte) { return nil, nil }
-func (*fakeStore) SetImitationSource(func(cluster.EpochID) bool)    {}
-func (*fakeStore) Recover(map[cluster.EpochID]uint64)               {}
 func (*fakeStore) CloseSegments(cluster.EpochID)                    {}
 func (*fakeStore) RemoveFinalMarks(func(cluster.EpochID) bool)      {}
 func (*fakeStore) WakeArchiver()                                    {}

@@ -136,6 +136,7 @@ func (m *target) start() {
 	peers := topology.NewTracker(topology.Config{ClusterID: "cluster", Name: "target", Runtime: runtime, Network: m.host.Attach(m.process), Logger: logger, Store: store})
 	epochs, err := epoch.Open(epoch.Config{Runtime: runtime, Store: store})
 	testutil.RequireNoError(m.t, err)
+	store.Recover(epochs.View().History.FinalLengths())
 	servers := []cluster.Server{{Name: "source", Address: "source:1"}, {Name: "target", Address: m.host.Address}}
 	testutil.RequireNoError(m.t, peers.InstallMap(cluster.NewMap("cluster", [][]cluster.Server{servers})))
 	m.Repairer = New(Config{

@@ -199,21 +199,24 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 	if err != nil {
 		return err
 	}
-	store, err := storage.Open(storage.Config{
-		ClusterID: clusterID, ServerName: m.name, FormatEmpty: m.needsFormat,
-		Directories: m.listLogDirectories(), ArchiveDirectories: m.archiveDirectories, PackBytes: s.profile.packBytes,
-		Runtime: m.process, FileSystem: s.createFileSystem(m), Logger: logger,
-		OpenCatalog:  memorycatalog.NewOpener(m.process, m.disks),
-		SegmentBytes: s.profile.segmentBytes, ReserveBytes: reserveBytes, CacheBytes: s.profile.cacheBytes,
-	})
-	if err != nil {
-		return err
+	openStore := func(chain storage.Chain) (*storage.Store, error) {
+		store, err := storage.Open(storage.Config{
+			ClusterID: clusterID, ServerName: m.name, FormatEmpty: m.needsFormat,
+			Directories: m.listLogDirectories(), ArchiveDirectories: m.archiveDirectories, PackBytes: s.profile.packBytes,
+			Runtime: m.process, FileSystem: s.createFileSystem(m), Logger: logger,
+			OpenCatalog:  memorycatalog.NewOpener(m.process, m.disks),
+			SegmentBytes: s.profile.segmentBytes, ReserveBytes: reserveBytes, CacheBytes: s.profile.cacheBytes, Chain: chain,
+		})
+		if err != nil {
+			return nil, err
+		}
+		m.store = store
+		m.needsFormat = m.needsFormat && (hasMissingDisk(store.Health().Disks) || m.hasUnformattedDisk())
+		return store, nil
 	}
-	m.store = store
-	m.needsFormat = m.needsFormat && (hasMissingDisk(store.Health().Disks) || m.hasUnformattedDisk())
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
-		Listener: listener, Store: store, Logger: logger,
+		Listener: listener, OpenStore: openStore, Logger: logger,
 		ScrubBytesPerSecond: s.profile.scrubBytesPerSecond, Sizes: s.profile.sizes, MemoryDivisor: s.profile.memoryDivisor,
 		BundleEpochCount: bundleEpochCount,
 	})
