@@ -68,7 +68,7 @@ type Archiver struct {
 
 	// mutex guards the fields below, and doneBytes and memoryBytes of each job.
 	mutex sync.Mutex
-	// changed announces the progress or the end of a job.
+	// changed announces the progress or the end of a job, and a change of isPlanning.
 	changed platform.Condition
 	// candidates has each log that may need the archiver, with the value of changeCount after its latest change.
 	candidates  map[cluster.EpochID]uint64
@@ -158,7 +158,7 @@ func (a *Archiver) run() {
 // startNextJob reports whether there was work.
 func (a *Archiver) startNextJob(logs []unarchivedLog) bool {
 	if !a.Catalog.IsReady() {
-		a.withMutex(func() { a.isPlanning = false })
+		a.setPlanning(false)
 		return false
 	}
 	a.expireRetryTimes()
@@ -168,7 +168,7 @@ func (a *Archiver) startNextJob(logs []unarchivedLog) bool {
 	for position := 0; position < len(logs) && found == nil && !isOverBudget; position++ {
 		found = a.findWindow(logs[position])
 	}
-	a.withMutex(func() { a.isPlanning = found != nil })
+	a.setPlanning(found != nil)
 	if found == nil {
 		return !isOverBudget && (a.startEviction(logs) || a.startPackMove())
 	}
@@ -176,6 +176,10 @@ func (a *Archiver) startNextJob(logs []unarchivedLog) bool {
 		a.recordFailure(logOffset{found.log, found.Start}, err)
 	}
 	return true
+}
+
+func (a *Archiver) setPlanning(isPlanning bool) {
+	a.update(func() { a.isPlanning = isPlanning })
 }
 
 func (a *Archiver) recordFailure(start logOffset, err error) {
