@@ -61,4 +61,4 @@ The simulation never preempts a task at a mutex, so it cannot check these. Each 
 - The archiver, the transfers and each received pack have their own condition, so fewer tasks wake in vain. The mask made them one.
 - The first attempt differed in 21 of 198 seeds. The old code read a field under the mutex with a wait of zero, which reads the simulated clock if the predicate is false, and so advances it by 1 ns.
 
-Every mutant of the moved code was kept, and breaks the same statement.
+Every mutant of the moved code was kept, and breaks the same statement. No storage test noticed reclamation that ignores a claim, so one was added.

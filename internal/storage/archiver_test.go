@@ -219,3 +219,28 @@ func TestRawReadOfAPackReturnsItsValidBatchesBesideDamage(t *testing.T) {
 		}
 	})
 }
+
+func TestReclamationKeepsAPackThatIsBeingWritten(t *testing.T) {
+	runArchiveMachine(t, 2, func(m *archiveMachine) {
+		firstPassTime := time.Now().Add(10 * time.Second)
+		m.writeUnarchived()
+		time.Sleep(time.Until(firstPassTime) - time.Second)
+		var createdCount atomic.Int64
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			switch {
+			case operation == memoryfilesystem.OperationCreate && strings.HasSuffix(path, ".pack.tmp"):
+				createdCount.Add(1)
+			case operation == memoryfilesystem.OperationSync && strings.HasSuffix(path, ".pack.tmp"):
+				time.Sleep(time.Until(firstPassTime) + time.Second)
+			}
+			return nil
+		})
+		m.sealLog()
+		m.WakeArchiver()
+		waitForBackgroundTasks()
+		m.checkArchived()
+		if actual, expected := int(createdCount.Load()), len(m.listPacks()); actual != expected {
+			t.Errorf("created pack files = %d, expected %d", actual, expected)
+		}
+	})
+}

@@ -23,6 +23,9 @@ var _ = registerMutants([]mutant{
 	{"R17", "Reclamation trusts a pack that it has not read", testID{"internal/storage", "TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation"}, []edit{
 		{"storage/reclaim/unused.go", "if damaged, err := c.Extents.VerifyPack(view, packfile.SelectWholeFile); err != nil || len(damaged) > 0 {", "if _ = packfile.SelectWholeFile; false {"},
 	}},
+	{"R17", "Reclamation deletes a pack that is being written", testID{"internal/storage", "TestReclamationKeepsAPackThatIsBeingWritten"}, []edit{
+		{"storage/reclaim/unused.go", "return !c.isClaimed(unused.Segment)", "return true"},
+	}},
 	{"R17", "A pack whose installation is repeated is not read back again", testID{"internal/storage", "TestPackIsReadBackAgainBeforeALaterInstallation"}, []edit{
 		{"storage/archive/pack.go", "a.newPackWriter(job).ReadBack(job.target.Path())", "nil"},
 	}},
