@@ -32,10 +32,14 @@ type Blob struct {
 	Remaining int64 `json:"-"`
 	// HasReadySuccessor promises that the next Blob needs no wait, so a caller that buffers its output need not flush yet.
 	HasReadySuccessor bool `json:"-"`
+	// Frame is nil unless this is a frame of a Stream.
+	Frame *FrameID `json:"-"`
+}
 
-	// group is nil unless this is the frame at its frameIndex.
-	group      *assembly.Group
-	frameIndex uint64
+// FrameID identifies a frame for Position.Add.
+type FrameID struct {
+	group *assembly.Group
+	index uint64
 }
 
 // CatOption changes one Cat.

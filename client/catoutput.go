@@ -197,7 +197,7 @@ func (o *catOutput) emitRecord(r *fetchedRecord) error {
 		return o.emit(newBlob(&r.Record, r.data))
 	}
 	blob := newBlob(&r.group.Parts[0], r.data)
-	blob.group = r.group
+	blob.Frame = &FrameID{group: r.group}
 	switch {
 	case len(r.group.Layout.Frames) > 0:
 		return o.emitPackedFrames(blob)
@@ -219,18 +219,21 @@ func (o *catOutput) emitRecord(r *fetchedRecord) error {
 
 // emitPackedFrames emits the frames of part that no earlier reader has processed.
 func (o *catOutput) emitPackedFrames(part Blob) error {
+	group := part.Frame.group
 	isNew := func(index uint64) bool {
-		return len(part.group.Processed) == 0 || !part.group.Processed.Contains(rangeset.Range{Start: index, End: index + 1})
+		return len(group.Processed) == 0 || !group.Processed.Contains(rangeset.Range{Start: index, End: index + 1})
 	}
-	frameCount := part.group.Layout.CountFrames()
-	for index, frame := range part.group.Layout.LocateFrames() {
+	frameCount := group.Layout.CountFrames()
+	ids := make([]FrameID, frameCount)
+	for index, frame := range group.Layout.LocateFrames() {
 		if !isNew(index) {
 			continue
 		}
 		blob := part
 		blob.Offset += int64(frame.Start)
 		blob.Data = part.Data[frame.Start:frame.End:frame.End]
-		blob.frameIndex = index
+		ids[index] = FrameID{group, index}
+		blob.Frame = &ids[index]
 		blob.HasReadySuccessor = index+1 < frameCount && isNew(index+1)
 		if err := o.emit(blob); err != nil {
 			return err

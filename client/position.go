@@ -40,13 +40,13 @@ func (p *Position) Add(blob Blob) {
 		p.files = map[string][]rangeset.Range{}
 		p.blobSpans = map[string]rangeset.Range{}
 	}
-	if blob.group == nil {
+	if blob.Frame == nil {
 		chunk := rangeset.Range{Start: uint64(blob.Offset), End: uint64(blob.Offset) + uint64(len(blob.Data))}
 		span := cmp.Or(p.blobSpans[blob.File], chunk)
 		p.blobSpans[blob.File] = rangeset.Range{Start: min(span.Start, chunk.Start), End: max(span.End, chunk.End)}
 		p.addRange(blob.File, chunk)
 	} else if blob.Remaining == 0 {
-		p.writers.Add(blob.group, blob.frameIndex, func(r *ordering.Record) {
+		p.writers.Add(blob.Frame.group, blob.Frame.index, func(r *ordering.Record) {
 			p.addRange(r.File, rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
 		})
 	}
