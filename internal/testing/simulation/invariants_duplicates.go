@@ -31,13 +31,15 @@ type recordIndex struct {
 	forwardedKeys map[record.Digest]record.Digest
 	// pinnedRequests holds the requests that were sent as pinned.
 	pinnedRequests map[record.RequestID]bool
+	// receiptCounts holds the highest acknowledged sequence that each stream writer has sent.
+	receiptCounts map[record.Digest]uint64
 }
 
 func newRecordIndex() recordIndex {
 	return recordIndex{
 		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[receiptKey][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
-		pinnedRequests: map[record.RequestID]bool{}, byComparison: map[receiptKey][]receiptKey{},
+		pinnedRequests: map[record.RequestID]bool{}, byComparison: map[receiptKey][]receiptKey{}, receiptCounts: map[record.Digest]uint64{},
 	}
 }
 
@@ -74,6 +76,9 @@ func (s *simulation) observeWriteRequest(write *protocol.WriteRequest) {
 	attempt := attemptID{write.Request, write.Epoch.Number}
 	if _, exists := s.records.arrivals[attempt]; !exists {
 		s.records.arrivals[attempt] = s.Now()
+	}
+	if write.IsStreamPart() {
+		s.records.receiptCounts[write.Request.Writer] = max(s.records.receiptCounts[write.Request.Writer], write.Acknowledged)
 	}
 	if write.IsPinned {
 		s.records.pinnedRequests[write.Request] = true
@@ -136,6 +141,8 @@ func (s *simulation) checkRepetition(identity recordIdentity, first, second logg
 	case needsProof:
 		s.failf("R4: epoch %d stores the keyed or pinned %+v, without a proof that %+v is absent", projection.Epoch, second, first)
 		return
+	case second.Request.Sequence <= s.records.receiptCounts[second.Request.Writer]:
+		cause = "its acknowledgment" // The index forgets such a part, and a restarted writer needs a receipt for it (R32).
 	case isBeyondSeal:
 		cause = "a provisional seal"
 	case !s.canFindBatch(projection, first.batch, s.records.arrivals[attemptID{second.Request, projection.Epoch}]):

@@ -59,6 +59,9 @@ type profile struct {
 	hasRollback bool
 	// hasMirror runs agents that copy the cluster to a faulty store. drawProfile never sets it.
 	hasMirror bool
+	// instrumentCount hosts write streams. drawProfile sets neither that nor limitsFrameLatency.
+	instrumentCount    int
+	limitsFrameLatency bool
 }
 
 func drawProfile(s *scheduler.Scheduler) profile {

@@ -43,7 +43,8 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	}
 	s.Sleep(loadEnd - s.Now())
 	stopWorkload()
-	if err := s.waitUntil(convergenceTimeout, s.checkWorkersEnded); err != nil {
+	s.streams.isStopping = true
+	if err := cmp.Or(s.waitUntil(convergenceTimeout, s.checkWorkersEnded), s.waitUntil(convergenceTimeout, s.checkStreamsEnded)); err != nil {
 		return errors.Join(append(probeErrors, err)...)
 	}
 	err = errors.Join(probeErrors...)
@@ -82,6 +83,9 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 		return err
 	}
 	if err := s.workload.ReadBack(context.Background(), auditor.recorded); err != nil {
+		return err
+	}
+	if err := s.checkStreams(auditor); err != nil {
 		return err
 	}
 	if s.profile.hasOnlyBackgroundFaults {

@@ -72,6 +72,7 @@ type simulation struct {
 	records   recordIndex
 	slots     slotLedger
 	imitation imitationState
+	streams   streamState
 	// mirror is nil unless the profile has one.
 	mirror *mirrorState
 }
@@ -111,6 +112,9 @@ func (s *simulation) runPhases() error {
 	for _, c := range s.clients {
 		s.startWorker(ctx, c)
 	}
+	if err := s.startStreams(); err != nil {
+		return err
+	}
 	s.injectFaults()
 	if err := s.checkRecovery(stopWorkload); err != nil {
 		return err
@@ -144,6 +148,9 @@ func (s *simulation) startCluster() error {
 		groups[index] = s.addServers(cluster.ReplicaCount)
 	}
 	clusterMap := cluster.NewMap(clusterID, groups)
+	if s.profile.instrumentCount > 0 {
+		clusterMap.MinimumFormat = cluster.StreamFormat
+	}
 	if s.profile.hasSpare {
 		clusterMap.Spares = s.addServers(1)
 		clusterMap.SpareDelaySeconds = 3
@@ -175,14 +182,18 @@ func (s *simulation) addClient(timeout time.Duration) (*clientHost, error) {
 	return c, nil
 }
 
-func (s *simulation) newClient(name string, timeout time.Duration) (*clientHost, error) {
+func newClientConfig(timeout time.Duration, process *scheduler.Process, host *network.Host) client.Config {
 	config := client.Config{Timeout: timeout}
 	// The endpoints include future machines, because every initial one may be replaced.
 	for index := range maxMachineCount {
 		config.Endpoints = append(config.Endpoints, formatServerName(index)+serverPort)
 	}
+	return platform.Inject(config, process, host.Attach(process))
+}
+
+func (s *simulation) newClient(name string, timeout time.Duration) (*clientHost, error) {
 	host := s.network.AddHost(name)
-	c, err := client.New(platform.Inject(config, s.control, host.Attach(s.control)))
+	c, err := client.New(newClientConfig(timeout, s.control, host))
 	if err != nil {
 		return nil, err
 	}
