@@ -64,6 +64,7 @@ var promises = []struct {
 	{"objects", "a name has one content", (*index).checkObjects},
 	{"handover", "a key keeps its receipt when its slot moves", (*index).checkHandovers},
 	{"cat", "each blob once, in the order of the calls", (*index).checkStreams},
+	{"frames", "a stream's acknowledged frames are read once and in order", (*index).checkFrames},
 	{"errors", "a valid request gets only documented errors", (*index).checkErrors},
 	{"recovery", "the cluster becomes healthy without an operator", (*index).checkRecovery},
 }

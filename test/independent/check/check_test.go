@@ -110,6 +110,13 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		}},
 		{"gap in a writer's blobs", "cat", "writer's earlier", func(f *fixture) { f.cat.Blobs = f.cat.Blobs[1:] }},
 
+		{"gap in the frames", "frames", "no prefix", func(f *fixture) { f.frameRead.Blobs = f.frameRead.Blobs[1:] }},
+		{"repeated frame", "frames", "no prefix", func(f *fixture) { f.finalFrameRead.Blobs = slices.Repeat(f.frameRead.Blobs, 2) }},
+		{"acknowledged frame is missing", "frames", "omits", func(f *fixture) { f.frameRead.Blobs = nil }},
+		{"spool forgets a frame", "frames", "continues with", func(f *fixture) { f.restartedStream.FirstFrame = 0 }},
+		{"success without an acknowledgment", "frames", "last acknowledgment", func(f *fixture) { f.restartedStream.AcknowledgedCount = 2 }},
+		{"stream is lost", "frames", "lacks the prefix", func(f *fixture) { f.remove(f.finalFrameRead) }},
+
 		{"data_lost", "errors", "data_lost", func(f *fixture) { f.read.Outcome = "data_lost" }},
 		{"no error code", "errors", "undocumented", func(f *fixture) { f.put.Outcome = history.Undocumented }},
 		{"wrong epoch reaches a caller", "errors", "wrong_epoch", func(f *fixture) { f.read.Outcome = history.WrongEpoch }},

@@ -53,6 +53,7 @@ type fixture struct {
 	firstAppend, secondAppend, keyedAppend, repeatedKey, conflictingKey *history.Operation
 	reservation, write, conflictingWrite, read, unwrittenRead           *history.Operation
 	put, conflictingPut, get, objectListing, fileListing, cat           *history.Operation
+	killedStream, restartedStream, frameRead, finalFrameRead            *history.Operation
 	keyAfterHandover, repeatedPut                                       *history.Operation
 	staleRead, probe, lastEpochReport, firstChunk, readBack             *history.Operation
 }
@@ -90,12 +91,18 @@ func newFixture() *fixture {
 	f.add(history.Operation{Kind: history.EpochReport, Epoch: 2, HasNoSlots: true})
 	f.keyAfterHandover = f.add(*f.keyedAppend)
 
+	frames := []payload.Payload{firstBlob, secondBlob, keyedBlob}
+	f.killedStream = f.add(history.Operation{Kind: history.Stream, Name: "n/frames/a", Blobs: frames, AcknowledgedCount: 1, Outcome: history.Unavailable})
+	f.frameRead = f.add(history.Operation{Kind: history.CatFrames, Name: "n/frames/a", Blobs: frames[:2]})
+	f.restartedStream = f.add(history.Operation{Kind: history.Stream, Name: "n/frames/a", Blobs: frames, HasFirstFrame: true, FirstFrame: 2, AcknowledgedCount: 3})
+
 	f.firstChunk = f.add(newChunk(firstBlob, 0))
 	for index, blob := range []payload.Payload{secondBlob, keyedBlob, reservedBlob, probeBlob} {
 		f.add(newChunk(blob, int64(index)+1))
 	}
 	f.add(history.Operation{Kind: history.Get, Name: objectName, Payload: objectContent})
-	f.readBack = f.add(history.Operation{Kind: history.ReadBack})
+	f.readBack = f.add(history.Operation{Kind: history.ReadBack, Name: "n"})
+	f.finalFrameRead = f.add(history.Operation{Kind: history.CatFrames, Name: "n/frames/a", Blobs: frames})
 	return f
 }
 

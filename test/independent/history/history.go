@@ -26,6 +26,9 @@ const (
 	ListFiles   Kind = "list_files"
 	ListObjects Kind = "list_objects"
 	Cat         Kind = "cat"
+	// Stream is one writer of the frames in Blobs, and CatFrames is Cat for its prefix.
+	Stream    Kind = "stream"
+	CatFrames Kind = "cat_frames"
 	// EpochReport shows that Epoch of Chain was committed before End.
 	EpochReport Kind = "epoch_report"
 	// StoredChunk is the final content of one written range.
@@ -134,6 +137,13 @@ type Operation struct {
 	HasNoSlots bool `json:"has_no_slots,omitempty"`
 	// IsFull is true in an EpochReport of a chain that has no space for blobs.
 	IsFull bool `json:"is_full,omitempty"`
+
+	// Spool is the directory of a Stream on the command line. If HasFirstFrame, that has named FirstFrame as its next.
+	Spool         string `json:"spool,omitempty"`
+	HasFirstFrame bool   `json:"has_first_frame,omitempty"`
+	FirstFrame    int    `json:"first_frame,omitempty"`
+	// AcknowledgedCount follows the last frame that a Stream has acknowledged, or is 0.
+	AcknowledgedCount int `json:"acknowledged_count,omitempty"`
 
 	// Receipt, Checksum and Copies are the response to an append, a reservation or a write.
 	Receipt  Range  `json:"receipt,omitzero"`

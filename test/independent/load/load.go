@@ -99,7 +99,7 @@ func listRoles(workerCount int, probes []*history.Operation) []role {
 	for range workerCount {
 		roles = append(roles, runMixedWorkload)
 	}
-	return roles
+	return append(roles, newFrameRole(history.CLI), newFrameRole(history.GoClient))
 }
 
 func (s *shared) newWorker(index int) (*worker, error) {

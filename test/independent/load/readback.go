@@ -21,7 +21,7 @@ func ReadBack(ctx context.Context, target session.Target, recorder *history.Reco
 		return err
 	}
 	defer reader.Close()
-	summary := &history.Operation{Kind: history.ReadBack, Start: time.Now()}
+	summary := &history.Operation{Kind: history.ReadBack, Name: target.Namespace, Start: time.Now()}
 	requests, err := listStoredData(ctx, reader, target)
 	if err == nil {
 		err = executeAll(ctx, reader, requests)
@@ -53,6 +53,15 @@ func listStoredData(ctx context.Context, reader *session.Session, target session
 	}
 	for prefix := range prefixes {
 		requests = append(requests, history.Operation{Kind: history.Cat, Name: prefix})
+	}
+	for file, err := range reader.Client.ListFiles(ctx, target.FrameRoot()) {
+		if err != nil {
+			return nil, fmt.Errorf("list files of %s: %w", target.FrameRoot(), err)
+		}
+		if prefix := (history.Range{File: file.Name}).Prefix(); !prefixes[prefix] {
+			prefixes[prefix] = true
+			requests = append(requests, history.Operation{Kind: history.CatFrames, Name: prefix})
+		}
 	}
 	for _, object := range objects.Entries {
 		requests = append(requests, history.Operation{Kind: history.Get, Name: object.Name})

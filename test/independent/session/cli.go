@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,6 +57,10 @@ func (d cliDriver) send(ctx context.Context, operation *history.Operation, data 
 		return d.requestJSON(ctx, &operation.Entries, nil, "files", operation.Name)
 	case history.ListObjects:
 		return d.requestJSON(ctx, &operation.Entries, nil, "ls", "-r", operation.Name)
+	case history.Stream:
+		return d.streamFrames(ctx, operation)
+	case history.CatFrames:
+		return d.listFrames(ctx, operation)
 	case history.Cat:
 		return d.listBlobs(ctx, operation)
 	default:
@@ -114,21 +119,34 @@ func (d cliDriver) requestJSON(ctx context.Context, result any, input []byte, ar
 
 // RunCommand runs the CLI and returns its stdout. The end of ctx kills the process.
 func (t Target) RunCommand(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
+	var stderr strings.Builder
+	command := t.newCommand(ctx, &stderr, arguments...)
+	command.Stdin = bytes.NewReader(input)
+	output, err := command.Output()
+	if err != nil {
+		return nil, describeExit(ctx, command, err, &stderr)
+	}
+	return output, nil
+}
+
+func (t Target) newCommand(ctx context.Context, stderr io.Writer, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, t.Binary, arguments...)
 	command.Env = append(os.Environ(), "CHAINSTORE_ENDPOINTS="+strings.Join(t.Endpoints, ","),
 		"CHAINSTORE_CA_FILE="+t.CAFile, "CHAINSTORE_TOKEN_FILE="+t.TokenFile)
-	var stderr strings.Builder
-	command.Stdin = bytes.NewReader(input)
-	command.Stderr = &stderr
-	output, err := command.Output()
+	command.Stderr = stderr
+	return command
+}
+
+// describeExit gives err, which may be nil, the error code of the exit of command.
+func describeExit(ctx context.Context, command *exec.Cmd, err error, stderr *strings.Builder) error {
 	if err == nil {
-		return output, nil
+		return nil
 	}
 	if code, ok := errorCodes[command.ProcessState.ExitCode()]; ok {
-		return nil, &client.Error{Code: code, Message: stderr.String()}
+		return &client.Error{Code: code, Message: stderr.String()}
 	}
 	if ctx.Err() != nil {
-		return nil, newUnavailableError(ctx.Err())
+		return newUnavailableError(ctx.Err())
 	}
-	return nil, fmt.Errorf("run %v: %w: %s", arguments, err, &stderr)
+	return fmt.Errorf("run %v: %w: %s", command.Args[1:], err, stderr)
 }

@@ -42,7 +42,9 @@ func (d goDriver) send(ctx context.Context, operation *history.Operation, data [
 		return d.listFiles(ctx, operation)
 	case history.ListObjects:
 		return d.listObjects(ctx, operation)
-	case history.Cat:
+	case history.Stream:
+		return d.streamFrames(ctx, operation)
+	case history.Cat, history.CatFrames:
 		return d.listBlobs(ctx, operation)
 	default:
 		return newUnsupportedError(operation)

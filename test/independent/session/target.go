@@ -29,6 +29,9 @@ type Target struct {
 // BlobRoot returns the prefix above all appends and reservations.
 func (t Target) BlobRoot() string { return t.Namespace + "/blobs" }
 
+// FrameRoot returns the prefix above all streams, which the clients of release 2f5e6884 cannot read.
+func (t Target) FrameRoot() string { return t.Namespace + "/frames" }
+
 // ObjectRoot returns the directory above all objects, with its trailing slash.
 func (t Target) ObjectRoot() string { return t.Namespace + "/objects/" }
 
