@@ -95,10 +95,20 @@ func (a *Accessor) NewWriter(class diskqueue.Class, target segment.Segment) *Wri
 	return &Writer{Class: class, Target: target, OnProgress: func(uint64) {}, accessor: a}
 }
 
-// chunkWrite has its result once lock is released.
+// chunkWrite has had its turn in the disk's queue once queued is released, and has its result once running is.
 type chunkWrite struct {
-	lock platform.Lock
-	err  error
+	queued, running platform.Lock
+	err             error
+}
+
+// wait returns the result. It does nothing if c is nil.
+func (c *chunkWrite) wait(runtime platform.Runtime) error {
+	if c == nil {
+		return nil
+	}
+	c.running.Acquire(runtime)
+	defer c.running.Release()
+	return c.err
 }
 
 // Write creates the pack with produce, which calls Gather or Receive. When it succeeds, the file
@@ -151,7 +161,8 @@ func (w *Writer) openFile() (err error) {
 }
 
 // writeChunk starts to write chunk, which it releases, and waits for the previous one. The disk's
-// queue thus has the next chunk when one ends, and need not give that turn to another class.
+// queue thus has the next chunk when one ends, and need not give that turn to another class. The chunks reach
+// the file in order, so a hard disk does not seek, and an interrupted transfer leaves no hole.
 func (w *Writer) writeChunk(chunk *buffer.Buffer, fileOffset uint64) error {
 	if w.err == nil && w.accessor.Tasks.IsStopped() {
 		w.err = task.ErrStopped
@@ -160,14 +171,23 @@ func (w *Writer) writeChunk(chunk *buffer.Buffer, fileOffset uint64) error {
 		chunk.Release()
 		return w.err
 	}
-	write := &chunkWrite{}
-	write.lock.Acquire(w.accessor.Runtime)
-	w.accessor.Runtime.Go(func() {
+	runtime, previous, write := w.accessor.Runtime, w.latestWrite, &chunkWrite{}
+	if previous != nil {
+		previous.queued.Acquire(runtime)
+	}
+	write.queued.Acquire(runtime)
+	write.running.Acquire(runtime)
+	runtime.Go(func() {
 		sizeBytes := uint64(len(chunk.Bytes))
-		write.err = w.Target.Disk.TrackWrite(w.Class, sizeBytes, func() error { return w.file.WriteBuffers([][]byte{chunk.Bytes}, int64(fileOffset)) })
+		// The queue refuses no write of the server itself.
+		write.err = w.Target.Disk.TrackWrite(w.Class, sizeBytes, func() error {
+			write.queued.Release()
+			_ = previous.wait(runtime) // waitForChunk reports it.
+			return w.file.WriteBuffers([][]byte{chunk.Bytes}, int64(fileOffset))
+		})
 		chunk.Release()
 		w.OnProgress(sizeBytes)
-		write.lock.Release()
+		write.running.Release()
 	})
 	err := w.waitForChunk()
 	w.latestWrite = write
@@ -175,11 +195,7 @@ func (w *Writer) writeChunk(chunk *buffer.Buffer, fileOffset uint64) error {
 }
 
 func (w *Writer) waitForChunk() error {
-	if write := w.latestWrite; write != nil {
-		write.lock.Acquire(w.accessor.Runtime)
-		write.lock.Release()
-		w.err = cmp.Or(w.err, write.err)
-	}
+	w.err = cmp.Or(w.err, w.latestWrite.wait(w.accessor.Runtime))
 	return w.err
 }
 
