@@ -50,8 +50,10 @@ var cases = map[string]benchmarkCase{
 	"beside-no-archive": defineCase("the same at 2,000 appends/s without archive disks", layout{hardDiskCount: 4, hasNoArchive: true},
 		func(t *testbed) error { return runBeside(t, 2000) }),
 	"repair":        defineCase("return of a server that lacks data, under 7,500 appends/s", fourDisks, runRepair),
+	"no-ssd-repair": defineCase("the same with the log on one of the 4 hard disks", layout{hardDiskCount: 4, hasHardLogDisk: true}, runRepair),
 	"disk-loss-4":   defineCase("rebuild of one of 4 hard disks", fourDisks, runHardDiskLoss),
 	"disk-loss-8":   defineCase("rebuild of one of 8 hard disks", layout{hardDiskCount: 8}, runHardDiskLoss),
+	"archive-loss":  defineCase("rebuild of all 8 hard disks of a server", layout{hardDiskCount: 8}, runArchiveLoss),
 	"log-loss":      defineCase("rebuild of the log disk", fourDisks, runLogDiskLoss),
 	"scrub":         defineCase("rates of scrubbing and verify, and the cost of one damaged byte", fourDisks, runScrub),
 	"scrub-restart": defineCase("bytes that one pass of the scrubbers reads if a restart interrupts it", fourDisks, runScrubRestart),
@@ -393,6 +395,14 @@ func runHardDiskLoss(t *testbed) error {
 	return t.replaceDisk(t.getFailedServer().getHardDisks())
 }
 
+func runArchiveLoss(t *testbed) error {
+	if _, err := t.prepareDataSet(); err != nil {
+		return err
+	}
+	stopServers(t.getFailedServer())
+	return t.rebuildDirectories(t.getFailedServer().getHardDisks())
+}
+
 func runLogDiskLoss(t *testbed) error {
 	if !t.hasArchive {
 		log.Print("log-loss is skipped: it needs archive disks")
@@ -407,16 +417,25 @@ func runLogDiskLoss(t *testbed) error {
 	return t.replaceDisk(t.getFailedServer().DataDirectories)
 }
 
-// replaceDisk empties the fullest of the failed server's directories, measures the
-// rebuild, and verifies the replicas.
+// replaceDisk rebuilds the fullest of the failed server's directories.
 func (t *testbed) replaceDisk(directories []string) error {
 	stopServers(t.getFailedServer())
-	directory, lostBytes, err := findFullestDirectory(directories)
+	directory, err := findFullestDirectory(directories)
 	if err != nil {
 		return err
 	}
-	if err := emptyDirectory(directory); err != nil {
-		return err
+	return t.rebuildDirectories([]string{directory})
+}
+
+// rebuildDirectories empties directories of the stopped server, measures the rebuild, and verifies the replicas.
+func (t *testbed) rebuildDirectories(directories []string) error {
+	var lostBytes int64
+	for _, directory := range directories {
+		sizeBytes, err := sumFileBytes(directory)
+		if err := errors.Join(err, emptyDirectory(directory)); err != nil {
+			return err
+		}
+		lostBytes += sizeBytes
 	}
 	result, err := t.measure(4*getDuration(), t.runRecovery)
 	if err != nil {

@@ -153,19 +153,25 @@ func visitFiles(root string, visit func(path string, sizeBytes int64) error) err
 	})
 }
 
-// findFullestDirectory returns the directory with the most bytes in files, and their number.
-func findFullestDirectory(directories []string) (fullest string, maxBytes int64, err error) {
+func sumFileBytes(directory string) (totalBytes int64, err error) {
+	err = visitFiles(directory, func(_ string, sizeBytes int64) error {
+		totalBytes += sizeBytes
+		return nil
+	})
+	return totalBytes, err
+}
+
+// findFullestDirectory returns the directory with the most bytes in files.
+func findFullestDirectory(directories []string) (fullest string, err error) {
+	var maxBytes int64
 	for _, directory := range directories {
-		var totalBytes int64
-		err = errors.Join(err, visitFiles(directory, func(_ string, sizeBytes int64) error {
-			totalBytes += sizeBytes
-			return nil
-		}))
+		totalBytes, sumError := sumFileBytes(directory)
+		err = errors.Join(err, sumError)
 		if totalBytes >= maxBytes {
 			fullest, maxBytes = directory, totalBytes
 		}
 	}
-	return fullest, maxBytes, err
+	return fullest, err
 }
 
 func emptyDirectory(directory string) error {
@@ -178,7 +184,7 @@ func emptyDirectory(directory string) error {
 
 // damageLargestFile inverts one byte in the middle of the largest file on the fullest of directories.
 func damageLargestFile(directories []string) error {
-	directory, _, err := findFullestDirectory(directories)
+	directory, err := findFullestDirectory(directories)
 	if err != nil {
 		return err
 	}
