@@ -31,6 +31,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -118,6 +119,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.repairer = repair.New(repair.Config{
 		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs,
+		ReportStatus: s.Status, MemoryBytes: resources.ReadLimits().ScaleServerBytes(repair.DefaultMemoryBytes, 0),
 		Inventory: s.store, Reader: s.store, Writer: s.store, Restorer: s.store,
 		Salvager: s.store, LossRecords: s.store, Scrubber: s.store,
 	})

@@ -16,7 +16,7 @@ func (s *Store) ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.Pac
 			break
 		}
 		if d := view.Segment.Disk; view.IsPack && view.Start >= listedEnd && view.IsReadable {
-			response.Packs = append(response.Packs, protocol.PackLocation{Range: view.Range, DiskID: d.ID, IsDiskBusy: s.archiver.IsWritingTo(d)})
+			response.Packs = append(response.Packs, protocol.FileLocation{Range: view.Range, DiskID: d.ID, IsDiskBusy: s.archiver.IsWritingTo(d)})
 			listedEnd = view.End
 		}
 	}

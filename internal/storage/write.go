@@ -33,6 +33,7 @@ func hasDataRecord(b *batch.Batch) bool {
 // WriteInBackground is Write for repair, which takes turns with reads.
 func (s *Store) WriteInBackground(batches []*batch.Batch) error {
 	s.archiver.WaitForLogSpace()
+	s.extents.WaitForIndexingInBackground()
 	return s.write(diskqueue.Repair, batches, s.disks.MarginBytes(), false)
 }
 

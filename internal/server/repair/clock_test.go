@@ -11,8 +11,9 @@ import (
 
 func TestPacerDelayIgnoresBackwardClockJumps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, start := &pacer{runtime: &testutil.ReversedClock{}}, time.Now()
-		p.waitAfter(batch.Alignment)
+		p, start := newPacer(&testutil.ReversedClock{}, nil), time.Now()
+		p.waitForTurn(batch.Alignment)
+		p.waitForTurn(batch.Alignment)
 		if actual := time.Since(start); actual > time.Second {
 			t.Errorf("delay = %v, expected at most 1s", actual)
 		}

@@ -17,6 +17,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// DefaultMemoryBytes is Config.MemoryBytes of a server with enough memory.
+const DefaultMemoryBytes = 256 << 20
+
 // Config holds the dependencies of a Repairer.
 type Config struct {
 	// Name is the server's.
@@ -28,6 +31,10 @@ type Config struct {
 	// ListFallbackSources, unless nil, returns the sources that are no servers of the chain. Background repair and Verify
 	// ask them for what the peers have not supplied. No seal, receipt or proof of a loss uses them. It does not block.
 	ListFallbackSources func() []Source
+	// ReportStatus returns the server's status, which has the latency of the appends while it is the head.
+	ReportStatus func() protocol.ServerStatus
+	// MemoryBytes bounds the buffers of concurrent jobs, apart from one for a pack and one for batches.
+	MemoryBytes int
 
 	// These are the parts of the server's store.
 	Inventory   Inventory
@@ -49,6 +56,10 @@ type Inventory interface {
 	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
 	FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFound bool)
 	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
+	ListSegments(log cluster.EpochID, ranges rangeset.Set) []protocol.FileLocation
+	IsDiskFast(id string) bool
+	SegmentBytes() uint64
+	ComputeRepairAllowance() uint64
 }
 
 // LogReader verifies the logs and reads them for other servers.
@@ -70,7 +81,7 @@ type LogWriter interface {
 	WriteForReceipt(batches []*batch.Batch) error
 	WriteIntoMargin(batches []*batch.Batch) error
 	HasSeekLimitedWriter(log cluster.EpochID) bool
-	CloseSegments(log cluster.EpochID)
+	CloseSegmentsIn(log cluster.EpochID, ranges rangeset.Set)
 }
 
 // Restorer replaces damaged bytes and receives packs.

@@ -256,7 +256,9 @@ func (r *Repairer) newFetch(log cluster.EpochID, sources []Source, mode fillMode
 		return func(yield func([]byte) bool) {
 			for data := range fetchUnverified(sources, mode.newFetchRequest(log, part), mode) {
 				r.repairedBytes.Add(uint64(len(data)))
-				mode.pacer.waitAfter(uint64(len(data)))
+				r.speed.recordBytes(uint64(len(data)))
+				// The length of the copy was not known before its request.
+				mode.pacer.waitForTurn(uint64(len(data)))
 				if !yield(data) {
 					return
 				}
@@ -273,7 +275,7 @@ func (r *Repairer) restoreRanges(log cluster.EpochID, ranges rangeset.Set, sourc
 		if len(damaged) == 0 {
 			return failures
 		}
-		if id, isPack := r.Inventory.FindPack(log, damaged[0].Start); isPack && !r.copyPack(id, sources) {
+		if id, isPack := r.Inventory.FindPack(log, damaged[0].Start); isPack && !r.copyPack(id, sources, mode.pacer) {
 			if !r.Held(id.Log).Contains(id.Range) {
 				failures = errors.Join(failures, fmt.Errorf("the copy of %v was interrupted", id))
 			}

@@ -2,171 +2,137 @@ package repair
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/server/replication"
 )
 
 const (
-	// minimumRate, in bytes per second, guarantees that repair finishes under any load.
-	minimumRate = 48 << 20
-	initialRate = 256 << 20
-	maximumRate = 4 << 30
 	// A live write waits behind at most one chunk, which takes about chunkDuration.
 	chunkDuration     = 4 * time.Millisecond
 	minimumChunkBytes = 512 << 10
-	maximumChunkBytes = 8 << 20
+	maximumChunkBytes = 2 << 20
+	// unpacedChunkBytes are for a copy that somebody waits for.
+	unpacedChunkBytes = 4 << 20
 
-	// The rate falls while the mean commit latency exceeds latencyFactor times its
-	// baseline plus latencyMargin, and rises otherwise.
 	adjustmentInterval = 100 * time.Millisecond
-	latencyFactor      = 2.0
-	latencyMargin      = 300 * time.Microsecond
-	// Repair pauses for adjustmentInterval once per baselineInterval to measure the baseline.
-	baselineInterval = 3 * time.Second
-	speedInterval    = time.Second
+	// A pause for the baseline lets the chunks in flight arrive for drainDuration, and then measures for adjustmentInterval.
+	drainDuration = 30 * time.Millisecond
 )
 
-// pacer adapts the speed of background repair to the latency of live appends.
+// pacer limits the rate at which background repair requests bytes, so that live appends stay fast.
 // It is safe for concurrent use. A nil pacer does not limit.
 type pacer struct {
 	runtime platform.Runtime
-	epochs  Epochs
+	// sampleAppends returns the totals of the chain's head. It blocks.
+	sampleAppends func() appendTotals
 
-	// chunkBytes follows rate.
-	chunkBytes atomic.Uint64
+	// The holder of turn sleeps until nextRequestTime, which it guards, so concurrent copies share the rate.
+	// It then passes pause, which runController holds while it measures the baseline.
+	turn, pause     platform.Lock
+	nextRequestTime time.Time
 
-	// turn guards the fields below, and is held during the sleep, so that concurrent copies share the rate.
-	turn                   platform.Lock
-	rate                   float64
-	baseline               time.Duration
-	baselineAt, adjustedAt time.Time
-	nextChunkAt            time.Time
-	sampled                replication.Progress
-	sampledBytes           uint64
-
+	// mutex guards the fields below. It follows turn and pause.
 	mutex      sync.Mutex
-	speed      float64
-	speedSince time.Time
-	speedBytes uint64
+	controller rateController
+	// requestedBytes have passed since the last adjustment, and waitingCount requests have yet to.
+	requestedBytes uint64
+	waitingCount   int
+	isControlled   bool
+}
+
+func newPacer(runtime platform.Runtime, sampleAppends func() appendTotals) *pacer {
+	return &pacer{runtime: runtime, sampleAppends: sampleAppends, controller: rateController{bytesPerSecond: initialRate}}
 }
 
 func (p *pacer) selectChunkBytes() uint64 {
 	if p == nil {
-		return maximumChunkBytes / 2
+		return unpacedChunkBytes
 	}
-	return max(p.chunkBytes.Load(), minimumChunkBytes)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return computeChunkBytes(p.controller.bytesPerSecond)
 }
 
 func computeChunkBytes(rate float64) uint64 {
 	return min(max(uint64(rate*chunkDuration.Seconds()), minimumChunkBytes), maximumChunkBytes) / batch.Alignment * batch.Alignment
 }
 
-// waitAfter accounts for a copied chunk and sleeps as long as the rate requires.
-func (p *pacer) waitAfter(sizeBytes uint64) {
+// waitForTurn sleeps until the rate allows a request for sizeBytes.
+func (p *pacer) waitForTurn(sizeBytes uint64) {
 	if p == nil {
 		return
 	}
-	p.recordSpeed(sizeBytes)
+	p.withMutex(func() { p.waitingCount++ })
 	p.turn.Acquire(p.runtime)
 	defer p.turn.Release()
+	// The credit makes up for late wakeups. A longer delay is a jump of the clock.
 	now := p.runtime.Now()
-	p.sampledBytes += sizeBytes
-	if p.rate == 0 {
-		p.rate = initialRate
-	}
-	elapsed := now.Sub(p.adjustedAt)
-	switch {
-	case p.sampledBytes < minimumChunkBytes:
-	case now.Sub(p.baselineAt) >= baselineInterval:
-		p.measureBaseline()
-	case elapsed >= adjustmentInterval:
-		achieved := float64(p.sampledBytes) / elapsed.Seconds()
-		latency := p.sampleLatency()
-		switch {
-		case latency == 0:
-			p.rate *= 2
-		case p.baseline == 0:
-			p.baselineAt = time.Time{} // Live load has started since the baseline.
-		case latency > time.Duration(latencyFactor*float64(p.baseline))+latencyMargin:
-			p.rate = 0.85 * min(p.rate, 1.5*achieved)
-		default:
-			p.rate *= 1.15
-		}
-		p.rate = min(max(p.rate, minimumRate), maximumRate)
-	}
-	p.chunkBytes.Store(computeChunkBytes(p.rate))
-	now = p.runtime.Now()
-	if now.Sub(p.nextChunkAt).Abs() > 2*chunkDuration {
-		p.nextChunkAt = now
-	}
-	p.nextChunkAt = p.nextChunkAt.Add(time.Duration(float64(sizeBytes) / p.rate * float64(time.Second)))
-	if delay := p.nextChunkAt.Sub(now); delay > 0 {
+	if delay := p.nextRequestTime.Sub(now); delay < -2*chunkDuration || delay > time.Second {
+		p.nextRequestTime = now
+	} else if delay > 0 {
 		platform.Sleep(p.runtime, delay)
 	}
+	p.pause.Acquire(p.runtime)
+	p.pause.Release()
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.nextRequestTime = p.nextRequestTime.Add(time.Duration(float64(sizeBytes) / p.controller.bytesPerSecond * float64(time.Second)))
+	p.waitingCount--
+	p.requestedBytes += sizeBytes
+	if !p.isControlled && p.requestedBytes >= minimumChunkBytes {
+		p.isControlled = true
+		p.runtime.Go(p.runController)
+	}
 }
 
-func (p *pacer) measureBaseline() {
-	if p.sampleLatency() == 0 {
-		p.baseline = 0
-	} else {
+func (p *pacer) withMutex(action func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	action()
+}
+
+// runController adjusts the rate until an interval has no request.
+func (p *pacer) runController() {
+	startTime := p.runtime.Now()
+	previous := p.sampleAppends()
+	for isControlled := true; isControlled; {
 		platform.Sleep(p.runtime, adjustmentInterval)
-		p.baseline = p.sampleLatency()
-	}
-	p.baselineAt = p.runtime.Now()
-}
-
-// sampleLatency returns the mean commit latency since the previous call, or zero
-// if this server committed nothing. Outside the epoch the live load is not
-// measurable, so the rate is held at initialRate.
-func (p *pacer) sampleLatency() time.Duration {
-	previous := p.sampled
-	p.sampled = replication.Progress{}
-	p.sampledBytes = 0
-	p.adjustedAt = p.runtime.Now()
-	if replica := p.epochs.View().Replica; replica != nil {
-		p.sampled = replica.Progress()
-	} else {
-		p.rate = initialRate / 2
-	}
-	if p.sampled.CommitCount <= previous.CommitCount {
-		return 0
-	}
-	return max(p.sampled.CommitLatencySum-previous.CommitLatencySum, 0) / time.Duration(p.sampled.CommitCount-previous.CommitCount)
-}
-
-func (p *pacer) recordSpeed(sizeBytes uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := p.runtime.Now()
-	if p.speedSince.IsZero() {
-		// The time that these bytes took is unknown, so the interval starts after them.
-		p.speedSince = now
-		return
-	}
-	p.speedBytes += sizeBytes
-	if elapsed := now.Sub(p.speedSince); elapsed >= speedInterval {
-		p.speed = float64(p.speedBytes) / elapsed.Seconds()
-		p.speedSince = now
-		p.speedBytes = 0
+		current := p.sampleAppends()
+		meanLatency, isKnown := current.computeMeanLatencySince(previous)
+		now := p.runtime.Now()
+		var needsBaseline bool
+		p.withMutex(func() {
+			switch {
+			case p.requestedBytes == 0:
+				p.isControlled = p.waitingCount > 0
+			case isKnown:
+				needsBaseline = p.controller.adjustRate(now, meanLatency, float64(p.requestedBytes)/now.Sub(startTime).Abs().Seconds())
+			default:
+				p.controller.bytesPerSecond = min(p.controller.bytesPerSecond, blindRate)
+			}
+			p.requestedBytes = 0
+			isControlled = p.isControlled
+		})
+		if needsBaseline {
+			current = p.measureBaseline()
+		}
+		previous, startTime = current, p.runtime.Now()
 	}
 }
 
-// resetSpeed follows a pass without progress. Neither its bytes nor the pause after it count for the speed.
-func (p *pacer) resetSpeed() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.speed, p.speedSince, p.speedBytes = 0, time.Time{}, 0
-}
-
-func (p *pacer) measureSpeed() float64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.runtime.Now().Sub(p.speedSince) > 3*speedInterval {
-		return 0
+// measureBaseline pauses repair, and returns the totals at the end of that.
+func (p *pacer) measureBaseline() appendTotals {
+	p.pause.Acquire(p.runtime)
+	defer p.pause.Release()
+	platform.Sleep(p.runtime, drainDuration)
+	first := p.sampleAppends()
+	platform.Sleep(p.runtime, adjustmentInterval)
+	last := p.sampleAppends()
+	if meanLatency, isKnown := last.computeMeanLatencySince(first); isKnown {
+		p.withMutex(func() { p.controller.setBaseline(p.runtime.Now(), meanLatency) })
 	}
-	return p.speed
+	return last
 }

@@ -21,8 +21,19 @@ const (
 )
 
 // ListPacks answers a peer. It does no I/O.
-func (r *Repairer) ListPacks(request protocol.PackListRequest) protocol.PackListResponse {
-	return r.Inventory.ListPacks(request.Log, request.Ranges[:min(len(request.Ranges), protocol.MaxListedPacks)])
+func (r *Repairer) ListPacks(request protocol.PackListRequest) (response protocol.PackListResponse) {
+	ranges := request.Ranges[:min(len(request.Ranges), protocol.MaxListedPacks)]
+	if request.ListsSegments {
+		response.Segments = r.Inventory.ListSegments(request.Log, ranges)
+	} else {
+		response = r.Inventory.ListPacks(request.Log, ranges)
+	}
+	for _, files := range [...][]protocol.FileLocation{response.Packs, response.Segments} {
+		for index := range files {
+			files[index].IsDiskFast = r.Inventory.IsDiskFast(files[index].DiskID)
+		}
+	}
+	return response
 }
 
 // ServePackFetch answers a peer's request for blocks of a pack. It blocks.
@@ -52,6 +63,8 @@ type packFetcher struct {
 	*Repairer
 	id      pack.ID
 	sources []Source
+	// pacer is nil if somebody waits for the pack.
+	pacer *pacer
 	// firstIndex is that of the source to ask first. It moves past a source that fails.
 	firstIndex atomic.Int64
 	// hasServed is set once a source has supplied blocks, and isInterrupted once the connection to one has failed.
@@ -63,8 +76,8 @@ type packFetcher struct {
 // copyPack makes this server hold a pack that sources have, and returns whether its
 // batches must be fetched instead. That takes a hard disk 100 times as long, so an
 // interrupted copy is left to the next attempt, which resumes it.
-func (r *Repairer) copyPack(id pack.ID, sources []Source) (needsBatches bool) {
-	fetcher := &packFetcher{Repairer: r, id: id, sources: sources}
+func (r *Repairer) copyPack(id pack.ID, sources []Source, pacer *pacer) (needsBatches bool) {
+	fetcher := &packFetcher{Repairer: r, id: id, sources: sources, pacer: pacer}
 	err := r.Restorer.ReceivePack(id, fetcher.fetchCopies)
 	if err == nil {
 		return false
@@ -88,7 +101,7 @@ func (f *packFetcher) fetchCopies(blocks rangeset.Range) iter.Seq[*buffer.Buffer
 			}
 			f.hasServed.Store(true)
 			f.repairedBytes.Add(uint64(len(body.Bytes)))
-			f.pacer.recordSpeed(uint64(len(body.Bytes)))
+			f.speed.recordBytes(uint64(len(body.Bytes)))
 			if !yield(body) {
 				return
 			}
@@ -98,6 +111,7 @@ func (f *packFetcher) fetchCopies(blocks rangeset.Range) iter.Seq[*buffer.Buffer
 
 func (f *packFetcher) fetchBlocks(source Source, blocks rangeset.Range) (body *buffer.Buffer, err error) {
 	request := protocol.PackFetchRequest{Pack: protocol.LogRange{Log: f.id.Log, Range: f.id.Range}, Blocks: blocks}
+	f.pacer.waitForTurn(blocks.Length())
 	for range overloadAttemptCount {
 		body, err = source.StartPackFetch(request).Wait(packTimeout)
 		if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != protocol.Overloaded {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,16 +14,13 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
-	// Memory limits the jobs that run at once: a copy of a pack uses 28 MiB, and a restore of a
-	// segment up to 64 MiB. 8 hard disks fill a link of 10 Gbit/s.
-	maxPackJobs  = 8
-	maxBatchJobs = 3
 	// planInterval is how soon a pass notices new damage, and packs that peers have just built.
 	planInterval = time.Second
+	// startInterval is how soon a queued job notices that a disk has proven fast.
+	startInterval = 100 * time.Millisecond
 )
 
 // missingLog is what a server lacks of one log.
@@ -47,8 +43,9 @@ type pass struct {
 	// The first two hold the ranges of the jobs that were started. listedAgain holds those of
 	// attemptedRanges for which no peer had a pack afterwards.
 	attemptedPacks, attemptedRanges, listedAgain map[cluster.EpochID]rangeset.Set
-	hasNoPacks                                   map[Source]bool
-	hasProgress                                  bool
+	// No source in hasNoPacks is asked for its packs again, and none in hasFailedListing for its segments.
+	hasNoPacks, hasFailedListing map[Source]bool
+	hasProgress                  bool
 	// postponedBytes wait for an archive disk with space.
 	postponedBytes uint64
 	// err is a local failure. No job for batches starts after it.
@@ -69,7 +66,7 @@ type jobResult struct {
 // runPass copies what it can of listMissing, and returns only local failures.
 func (r *Repairer) runPass(pacer *pacer, fallbacks []Source, listMissing func() []missingLog) (hasProgress bool, err error) {
 	p := &pass{
-		Repairer: r, pacer: pacer, fallbacks: fallbacks, jobEnded: r.Runtime.NewSignal(), hasNoPacks: map[Source]bool{},
+		Repairer: r, pacer: pacer, fallbacks: fallbacks, jobEnded: r.Runtime.NewSignal(), hasNoPacks: map[Source]bool{}, hasFailedListing: map[Source]bool{},
 		attemptedPacks: map[cluster.EpochID]rangeset.Set{}, attemptedRanges: map[cluster.EpochID]rangeset.Set{}, listedAgain: map[cluster.EpochID]rangeset.Set{},
 	}
 	for {
@@ -88,7 +85,11 @@ func (r *Repairer) runPass(pacer *pacer, fallbacks []Source, listMissing func() 
 			}
 			return p.hasProgress, p.err
 		}
-		p.jobEnded.Wait(context.Background(), planInterval)
+		timeout := planInterval
+		if len(p.queued) > 0 {
+			timeout = startInterval
+		}
+		p.jobEnded.Wait(context.Background(), timeout)
 		p.collectResults()
 	}
 }
@@ -100,76 +101,16 @@ func (p *pass) collectResults() {
 		p.running = slices.DeleteFunc(p.running, func(running *job) bool { return running == result.job })
 		p.hasProgress = p.hasProgress || result.hasProgress
 		p.err = errors.Join(p.err, result.err)
+		if result.job.kind == packJob && result.hasProgress && p.pacer != nil {
+			p.packWaitStart = p.Runtime.Now()
+		}
 	}
 	p.results = nil
 }
 
-// startJobs starts the queued jobs for which a disk is idle.
-func (p *pass) startJobs() {
-	var diskCount, archiveCount int
-	health := p.Inventory.Health()
-	for _, disk := range health.Disks {
-		switch {
-		case disk.State != protocol.DiskHealthy:
-		case disk.IsArchive:
-			archiveCount++
-		default:
-			diskCount++
-		}
-	}
-	p.queued = slices.DeleteFunc(p.queued, func(next *job) bool {
-		runningCount := p.countRunning(func(running *job) bool { return running.isPack == next.isPack })
-		var isReady bool
-		if next.isPack {
-			isReady = runningCount < min(max(archiveCount-health.ArchiveJobCount, 1), maxPackJobs) && p.selectSource(next)
-		} else {
-			isReady = runningCount < min(max(diskCount, 1), maxBatchJobs) && p.err == nil
-		}
-		if !isReady || p.countRunning(next.overlaps) > 0 {
-			return false
-		}
-		p.startJob(next)
-		return true
-	})
-}
-
-func (j *job) overlaps(other *job) bool {
-	return j.log == other.log && len(j.ranges.Intersect(other.ranges)) > 0 && (!j.isPack || !other.yieldsToPacks)
-}
-
-func (p *pass) countRunning(isCounted func(*job) bool) (count int) {
-	for _, running := range p.running {
-		if isCounted(running) {
-			count++
-		}
-	}
-	return count
-}
-
-// selectSource chooses a disk without a job, if next has one. It prefers one that the archiver
-// does not use, and then the source with the fewest jobs.
-func (p *pass) selectSource(next *job) (isFound bool) {
-	lowestLoad := math.MaxInt
-	for _, location := range next.locations {
-		load := p.countRunning(func(running *job) bool { return running.selected.source == location.source })
-		if location.isBusy {
-			load += maxPackJobs
-		}
-		usesDisk := func(running *job) bool {
-			return running.selected.source == location.source && running.selected.diskID == location.diskID
-		}
-		if load < lowestLoad && p.countRunning(usesDisk) == 0 {
-			lowestLoad = load
-			next.selected = location
-			isFound = true
-		}
-	}
-	return isFound
-}
-
 func (p *pass) startJob(next *job) {
 	attempted := p.attemptedRanges
-	if next.isPack {
+	if next.kind == packJob {
 		attempted = p.attemptedPacks
 	}
 	attempted[next.log] = attempted[next.log].Union(next.ranges)
@@ -186,17 +127,17 @@ func (p *pass) startJob(next *job) {
 
 // runJob runs on its own task, so it uses no mutable field of p.
 func (p *pass) runJob(j *job) error {
-	mode := fillMode{class: diskqueue.Repair, pacer: p.pacer, readsPacks: len(j.locations) > 0, sources: p.orderSources(j)}
+	mode := fillMode{class: diskqueue.Repair, pacer: p.pacer, readsPacks: len(j.packs) > 0, sources: p.orderSources(j)}
 	mode.avoidsPacks = !mode.readsPacks
-	if _, isLocal := p.Inventory.FindPack(j.log, j.ranges[0].Start); j.isPack && !isLocal {
-		if !p.copyPack(pack.ID{Log: j.log, Range: j.ranges[0]}, mode.sources) {
+	if _, isLocal := p.Inventory.FindPack(j.log, j.ranges[0].Start); j.kind == packJob && !isLocal {
+		if !p.copyPack(pack.ID{Log: j.log, Range: j.ranges[0]}, mode.sources, mode.pacer) {
 			return nil
 		}
 	}
-	indexedBytes := p.Inventory.State(j.log).Indexed.Intersect(j.ranges).Length()
 	err := p.fillRanges(j.log, j.ranges, mode)
-	if p.Inventory.State(j.log).Indexed.Intersect(j.ranges).Length() > indexedBytes && j.log.Number < p.Epochs.View().History.Length() {
-		p.Writer.CloseSegments(j.log)
+	// The last segment of the current log stays open for the batches that follow.
+	if j.isFollowed || j.log.Number < p.Epochs.View().History.Length() {
+		p.Writer.CloseSegmentsIn(j.log, j.ranges)
 	}
 	return err
 }
@@ -204,14 +145,18 @@ func (p *pass) runJob(j *job) error {
 // listSources returns the answering peers and the fallbacks.
 func (p *pass) listSources() []Source { return append(p.listPeerSources(), p.fallbacks...) }
 
-// orderSources puts first the peer that was selected for a pack, or those that have a job's batches in segments. The fallbacks are last.
+// orderSources puts first the selected peer, and then those that have a job's batches in segments. The fallbacks are last.
 func (p *pass) orderSources(j *job) []Source {
 	rankPeer := func(peer Source) int {
-		hasPack := slices.ContainsFunc(j.locations, func(location packLocation) bool { return location.source == peer })
-		if peer == j.selected.source || !j.isPack && !hasPack {
+		hasPack := slices.ContainsFunc(j.packs, func(file sourceFile) bool { return file.source == peer })
+		switch {
+		case peer == j.selected.source:
 			return 0
+		case j.kind != packJob && !hasPack:
+			return 1
+		default:
+			return 2
 		}
-		return 1
 	}
 	peers := p.listPeerSources()
 	slices.SortStableFunc(peers, func(a, b Source) int { return rankPeer(a) - rankPeer(b) })

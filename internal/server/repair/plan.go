@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -14,33 +15,51 @@ const (
 	maxPlannedJobs = 64
 	// A hard disk reads a pack's file about packSpeedup times as fast as it reproduces its batches.
 	packSpeedup = 128
+	// packWaitTimeout covers a hard disk that writes a pack of 4 GiB and reads it back, at half of its speed.
+	packWaitTimeout = 90 * time.Second
 )
 
-// job is one transfer: a pack's file, or batches of one log.
+// jobKind says what a job writes.
+type jobKind uint8
+
+const (
+	// packJob copies the file of a pack.
+	packJob jobKind = iota
+	// gapJob appends batches to new segments.
+	gapJob
+	// restoreJob repairs one damaged extent with batches.
+	restoreJob
+)
+
+// job is one transfer of ranges of one log.
 type job struct {
+	kind   jobKind
 	log    cluster.EpochID
 	ranges rangeset.Set
-	// locations have the ranges in a pack.
-	locations []packLocation
-	// isPack is true if ranges is the pack of locations, and is copied as a file.
-	isPack bool
-	// yieldsToPacks is true for gaps that no peer had in a pack. A source refuses what it has archived since, so
-	// the copy of such a pack need not wait until the job gets there.
-	yieldsToPacks bool
-	// selected is the element of locations that a running job with isPack reads first.
-	selected packLocation
+	// packs have the ranges. Those of a packJob are its range.
+	packs []sourceFile
+	// candidates are the files from which the job may start to read. It is empty if they are unknown.
+	candidates []sourceFile
+	// selected is the element of candidates that a running job reads first.
+	selected sourceFile
+	// isFollowed is true if a later stripe starts another segment.
+	isFollowed bool
 }
 
-type packLocation struct {
+// yieldsToPacks reports whether j fills gaps that no peer had in a pack. A source refuses what it has
+// archived since, so the copy of such a pack need not wait until the job gets there.
+func (j *job) yieldsToPacks() bool { return j.kind == gapJob && len(j.packs) == 0 }
+
+// sourceFile is a pack or a segment of a source.
+type sourceFile struct {
 	source Source
-	diskID string
-	isBusy bool
+	protocol.FileLocation
 }
 
-// packOffer is a pack that peers have.
+// packOffer is a pack that sources have.
 type packOffer struct {
 	rangeset.Range
-	locations []packLocation
+	files []sourceFile
 }
 
 // planJobs returns the next jobs for missing, oldest log first.
@@ -67,7 +86,7 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 	for _, running := range p.running {
 		switch {
 		case running.log != log.id:
-		case running.yieldsToPacks:
+		case running.yieldsToPacks():
 			yielding = yielding.Union(running.ranges)
 		default:
 			runningRanges = runningRanges.Union(running.ranges)
@@ -100,31 +119,56 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 		switch {
 		case len(needed) == 0, isWorthwhile && len(runningRanges.Intersect(offered)) > 0:
 		case isWorthwhile && len(obstacles) == 0:
-			jobs = append(jobs, &job{log: log.id, ranges: offered, locations: offer.locations, isPack: true})
+			jobs = append(jobs, &job{kind: packJob, log: log.id, ranges: offered, packs: offer.files, candidates: offer.files})
 			refused = refused.Subtract(offered)
 		case isWorthwhile && len(needed.Intersect(obstacles)) > 0:
-			jobs = append(jobs, p.planBatches(log.id, needed.Intersect(obstacles), offer.locations)...)
+			jobs = append(jobs, p.planBatches(log.id, needed.Intersect(obstacles), offer.files)...)
 		default:
-			jobs = append(jobs, p.planBatches(log.id, needed, offer.locations)...)
+			jobs = append(jobs, p.planBatches(log.id, needed, offer.files)...)
 		}
 	}
 	p.listedAgain[log.id] = p.listedAgain[log.id].Union(refused)
+	if gaps := pending.Subtract(p.Inventory.State(log.id).Indexed); p.awaitsPacks(log.id, gaps) {
+		pending = pending.Subtract(gaps)
+	}
 	return append(jobs, p.planBatches(log.id, pending, nil)...)
 }
 
-// planBatches returns a job for each damaged extent, and one for the gaps, whose writes cannot overlap.
-func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, locations []packLocation) (jobs []*job) {
-	ranges = ranges.Subtract(p.attemptedRanges[log])
-	indexed := p.Inventory.State(log).Indexed
-	if gaps := ranges.Subtract(indexed); len(gaps) > 0 {
-		jobs = append(jobs, &job{log: log, ranges: gaps, locations: locations, yieldsToPacks: len(locations) == 0})
+// awaitsPacks reports whether gaps, which no source has in a pack, are left until a peer has packed them. As
+// segments, they would take space or time on the log disks that appends need. See journal/bugs/K25.md.
+func (p *pass) awaitsPacks(log cluster.EpochID, gaps rangeset.Set) bool {
+	if p.pacer == nil || gaps.Length() <= p.Inventory.ComputeRepairAllowance() || p.Runtime.Now().Sub(p.packWaitStart).Abs() > packWaitTimeout {
+		return false
 	}
-	for damaged := ranges.Intersect(indexed); len(damaged) > 0 && len(jobs) < maxPlannedJobs; {
+	// The last window of a log is packed once its seal is final. The admission of this server seals the current log.
+	view := p.Epochs.View()
+	willEnd := view.History.IsFinal(log) || log == view.Projection.ID() && !view.IsServing()
+	return willEnd && slices.ContainsFunc(p.listPeerSources(), func(source Source) bool {
+		return !p.hasNoPacks[source] && len(gaps.Subtract(source.ListHoldings(log))) == 0
+	})
+}
+
+// planBatches returns a job for each stripe of the gaps, and for each damaged extent. packs have ranges, or are empty.
+func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, packs []sourceFile) (jobs []*job) {
+	ranges = ranges.Subtract(p.attemptedRanges[log])
+	var segments segmentMap
+	if len(packs) == 0 {
+		segments, ranges = p.mapSegments(log, ranges)
+	}
+	addJob := func(kind jobKind, ranges rangeset.Set, isFollowed bool) {
+		jobs = append(jobs, &job{kind: kind, log: log, ranges: ranges, packs: packs, candidates: segments.listSegmentsAt(ranges[0].Start), isFollowed: isFollowed})
+	}
+	indexed := p.Inventory.State(log).Indexed
+	stripes := segments.splitIntoStripes(ranges.Subtract(indexed), p.Inventory.SegmentBytes()/2)
+	for index, stripe := range stripes {
+		addJob(gapJob, stripe, index < len(stripes)-1)
+	}
+	for damaged := ranges.Intersect(indexed); len(damaged) > 0 && len(jobs) < len(stripes)+maxPlannedJobs; {
 		extent := rangeset.Set{{Start: damaged[0].Start, End: p.Inventory.FindExtentEnd(log, damaged[0].Start)}}
 		if p.lacksDiskForPack(log, damaged[0].Start) {
 			p.postponeRanges(log, damaged.Intersect(extent))
 		} else {
-			jobs = append(jobs, &job{log: log, ranges: damaged.Intersect(extent), locations: locations})
+			addJob(restoreJob, damaged.Intersect(extent), false)
 		}
 		damaged = damaged.Subtract(extent)
 	}
@@ -163,7 +207,7 @@ func (p *pass) listOffers(log cluster.EpochID, ranges rangeset.Set) (offers []pa
 				index = len(offers)
 				offers = append(offers, packOffer{Range: location.Range})
 			}
-			offers[index].locations = append(offers[index].locations, packLocation{source, location.DiskID, location.IsDiskBusy})
+			offers[index].files = append(offers[index].files, sourceFile{source, location})
 		}
 		if count := len(response.Packs); count >= protocol.MaxListedPacks {
 			listedEnd = min(listedEnd, response.Packs[count-1].Range.End)

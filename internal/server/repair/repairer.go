@@ -27,6 +27,7 @@ const (
 type Repairer struct {
 	Config
 	pacer    *pacer
+	speed    speedMeter
 	coverage epoch.CoverageCache
 	// deficit is the result of the last MeasureDeficit.
 	deficit                      atomic.Pointer[Deficit]
@@ -42,8 +43,9 @@ type Repairer struct {
 	passStartTimes sync.Map
 	// salvageResults maps a cluster.EpochID to its *salvageResult. Only Run stores one.
 	salvageResults sync.Map
-	// checkpoint belongs to Run.
-	checkpoint salvageCheckpoint
+	// checkpoint and packWaitStart belong to Run. The latter is when it last lacked nothing, or received a pack.
+	checkpoint    salvageCheckpoint
+	packWaitStart time.Time
 }
 
 // Deficit is what a server lacks of the visible logs, apart from the declared losses that it has salvaged.
@@ -72,7 +74,9 @@ func (d *Deficit) ReportMissingBytes() *uint64 {
 
 // New returns a repairer that copies nothing until Run or Fill is called.
 func New(config Config) *Repairer {
-	return &Repairer{Config: config, pacer: &pacer{runtime: config.Runtime, epochs: config.Epochs}}
+	r := &Repairer{Config: config, speed: speedMeter{runtime: config.Runtime}}
+	r.pacer = newPacer(config.Runtime, r.sampleAppends)
+	return r
 }
 
 // RepairedBytes returns the number of bytes fetched from peers so far.
@@ -146,17 +150,22 @@ func (r *Repairer) FindDeficit(view *epoch.View) *Deficit {
 }
 
 // BytesPerSecond returns the recent speed of background repair.
-func (r *Repairer) BytesPerSecond() float64 { return r.pacer.measureSpeed() }
+func (r *Repairer) BytesPerSecond() float64 { return r.speed.measureSpeed() }
 
 // Run repairs in the background until Runtime stops.
 func (r *Repairer) Run() {
 	epochChanged := r.Epochs.Subscribe()
 	defer r.Epochs.Unsubscribe(epochChanged)
+	r.packWaitStart = r.Runtime.Now()
 	for delay := checkInterval; !r.Runtime.IsStopped(); {
-		if len(r.FindDeficit(r.Epochs.View()).Missing) > 0 && r.repairDeficit() {
+		hasDeficit := len(r.FindDeficit(r.Epochs.View()).Missing) > 0
+		if !hasDeficit {
+			r.packWaitStart = r.Runtime.Now()
+		}
+		if hasDeficit && r.repairDeficit() {
 			delay = checkInterval
 		} else {
-			r.pacer.resetSpeed()
+			r.speed.resetSpeed()
 			delay = min(2*delay, maximumRetryDelay)
 		}
 		r.salvageLogs()

@@ -10,10 +10,10 @@ import (
 
 func TestSpeedExcludesTheTimeBeforeARepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pacer{runtime: platform.System{}}
+		p := &speedMeter{runtime: platform.System{}}
 		for range 2 {
 			for _, expected := range []float64{0, 4096, 4096} {
-				p.recordSpeed(4096)
+				p.recordBytes(4096)
 				if actual := p.measureSpeed(); actual != expected {
 					t.Errorf("speed = %g bytes/s, expected %g", actual, expected)
 				}

@@ -90,7 +90,7 @@ func (t *transfer) run() error {
 		if t.Runtime.Now().Sub(startTime) > calibrationDuration && !t.mode.readsPacks && t.Writer.HasSeekLimitedWriter(t.unwritten.Log) {
 			t.minimumChunkBytes = hardDiskChunkBytes
 		}
-		t.mode.pacer.waitAfter(uint64(sizeBytes))
+		t.speed.recordBytes(uint64(sizeBytes))
 	}
 	return nil
 }
@@ -103,6 +103,7 @@ func (t *transfer) startFetches() {
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
 		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+max(t.mode.selectChunkBytes(), t.minimumChunkBytes), gaps[0].End)}
 		request := t.mode.newFetchRequest(t.unwritten.Log, chunk)
+		t.mode.pacer.waitForTurn(chunk.Length())
 		t.fetches = append(t.fetches, pendingChunk{t.source.StartLogFetch(request), chunk.Length()})
 		t.unrequested.Start = chunk.End
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // copyConnectionCount lets that many cores at each end encrypt background repair.
-const copyConnectionCount = 1
+const copyConnectionCount = 4
 
 // Peer is another server of the same chain.
 type Peer struct {

@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 )
 
 // The archiver frees log space a pack at a time, which can be tens of seconds apart. Writes are therefore
@@ -16,6 +19,8 @@ const (
 	fullLogTimeout = 5 * time.Second
 	// assumedJobRate is the speed of a job, in bytes per second, before it has shown its own.
 	assumedJobRate = 150e6
+	// livePackCount packs of log space hold what a chain appends at its peak load until the first of them is archived.
+	livePackCount = 3
 	// maxRepairDelay is the wait of each write of repair while appends may need the remaining log space.
 	maxRepairDelay = time.Second
 )
@@ -88,7 +93,21 @@ func (a *Archiver) isLogFull() bool {
 // share of a disk. At the full share, a chain's peak load adds one pack during a job.
 func (a *Archiver) isArchivingUrgent() bool {
 	headroomBytes, _ := a.Disks.MeasureLogSpace()
-	return headroomBytes < 3*a.PackBytes
+	return headroomBytes < livePackCount*a.PackBytes
+}
+
+// ComputeRepairAllowance returns how many bytes of segments repair can put on the log disks without
+// slowing appends until the archiver has packed them. It does no I/O.
+func (a *Archiver) ComputeRepairAllowance() uint64 {
+	if !a.isRunning.Load() || !a.hasArchiveSpace() {
+		return math.MaxUint64
+	}
+	minimumBytes := max(a.PackBytes/8, a.SegmentBytes)
+	if slices.ContainsFunc(a.Disks.ListUsable(), (*disk.Disk).IsBusyLogDisk) {
+		return minimumBytes
+	}
+	_, totalBytes := a.Disks.MeasureLogSpace()
+	return max(totalBytes-min(totalBytes, livePackCount*a.PackBytes), minimumBytes)
 }
 
 // WaitForLogSpace delays repair while the archiver is freeing log space that appends may need

@@ -22,18 +22,26 @@ const (
 	maxIndexingCount = 2
 	indexingTimeout  = 5 * time.Second
 	// Above maxBacklogRecords in RAM, each write waits for up to backlogDelay.
-	maxBacklogRecords = 6 * logwriter.MaxSegmentRecords
-	backlogDelay      = 50 * time.Millisecond
+	maxBacklogRecords      = 6 * logwriter.MaxSegmentRecords
+	backlogDelay           = 50 * time.Millisecond
+	backgroundBacklogDelay = time.Second
 )
 
 // WaitForIndexing slows a caller that adds records faster than they are indexed.
-func (t *Table) WaitForIndexing() {
-	t.waitUntil(backlogDelay, func() bool {
+func (t *Table) WaitForIndexing() { t.waitForBacklog(maxBacklogRecords, backlogDelay) }
+
+// WaitForIndexingInBackground slows repair before its records slow the live log.
+func (t *Table) WaitForIndexingInBackground() {
+	t.waitForBacklog(maxBacklogRecords/2, backgroundBacklogDelay)
+}
+
+func (t *Table) waitForBacklog(maxRecordCount int, timeout time.Duration) {
+	t.waitUntil(timeout, func() bool {
 		var recordCount int
 		for _, builder := range t.builders {
 			recordCount += builder.RecordCount()
 		}
-		return recordCount <= maxBacklogRecords || t.indexingCount == 0
+		return recordCount <= maxRecordCount || t.indexingCount == 0
 	})
 }
 

@@ -79,12 +79,19 @@ const (
 	eventSegmentRead     event = "segment read"
 	eventSegmentRestored event = "restored segment renamed"
 	eventSegmentRemoved  event = "segment removed"
+
+	// These are log messages of a server.
+	eventParallelPack    event = "concurrent copy of a pack started"
+	eventParallelGap     event = "concurrent copy of a gap started"
+	eventParallelRestore event = "concurrent restore started"
 )
 
 var (
 	dataEvents   = []event{eventBatch, eventSync, eventDurable, eventWatermark, eventReceipt, eventConfirm, eventFileCreated}
 	changeEvents = []event{eventSeal, eventSeal, eventFill, eventFetch, eventProposal, eventCommit}
 	repairEvents = []event{eventSegmentRead, eventSegmentRestored, eventSegmentRemoved, eventFetch, eventSeal}
+
+	parallelRepairEvents = []event{eventParallelPack, eventParallelGap, eventParallelGap, eventParallelRestore}
 
 	segmentEvents = map[memoryfilesystem.Operation]event{
 		memoryfilesystem.OperationRead: eventSegmentRead, memoryfilesystem.OperationRename: eventSegmentRestored, memoryfilesystem.OperationRemove: eventSegmentRemoved,

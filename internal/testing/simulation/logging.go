@@ -8,10 +8,12 @@ import (
 	"strings"
 )
 
-// logHandler counts a server's log messages and copies them to the trace. No invariant depends on them.
+// logHandler counts a server's log messages, copies them to the trace, and lets some trigger a fault. No invariant depends on them.
 type logHandler struct {
 	simulation *simulation
 	name       string
+	// machine is nil for an agent of the mirror.
+	machine    *machine
 	attributes []slog.Attr
 }
 
@@ -20,6 +22,9 @@ func (h logHandler) Enabled(context.Context, slog.Level) bool { return true }
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	s := h.simulation
 	s.counters["log: "+record.Message]++
+	if e := event(record.Message); slices.Contains(parallelRepairEvents, e) {
+		s.notifyEvent(e, h.machine)
+	}
 	if s.trace != nil {
 		var text strings.Builder
 		record.AddAttrs(h.attributes...)

@@ -194,7 +194,7 @@ func (s *simulation) startServer(m *machine) {
 }
 
 func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
-	logger := slog.New(logHandler{simulation: s, name: m.name})
+	logger := slog.New(logHandler{simulation: s, name: m.name, machine: m})
 	listener, err := sockets.Listen(m.host.Address)
 	if err != nil {
 		return err
