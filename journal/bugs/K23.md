@@ -16,5 +16,7 @@ detected at once leaves those 5 s for it.
 8.9 to 10.0 s in 4 runs before, and after 4.5 to 5.3 s in 9 runs since. `TestHungMinorityIsSkippedWithinOneConnectInterval` fails without it.
 A slow registry of five nodes gets further handshakes sooner: by calculation, about as many per node as one of three. No fleet's restart was measured with five.
 
-**Remainder.** That still exceeds the 3 s of the budget, and so does one hung node, with 3.8 to 4.6 s in 7 runs with a wait of 3 s. From the code, a hedge comes only every 0.6 s,
-and a call ends after 1.5 s. The next call starts at the same node. `registry_two_hung_nodes_delay_server.py` shows the delay. No late append has been shown.
+**Third fix.** That still exceeded the 3 s of the budget, and so did one hung node, with 3.8 to 4.6 s. A hedge came only every 0.6 s, and a call that followed a timeout waited
+that long again at the same node. The wait is now 2.4 s, a hedge starts exactly when it ends, and a call does not wait again for a handshake that an earlier one left unfinished.
+With five nodes, a starting server contacted its second after 1.2 s and its third after 2.4 s, in 3 runs each. `TestStartingClientPassesAHungMinorityWithinTheBudget` fails with the old wait.
+A slow registry gets further handshakes a fifth sooner. No fleet's restart was measured with that.

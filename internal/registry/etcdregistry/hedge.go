@@ -24,8 +24,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// connectInterval separates a new connection from a hedge that opens another. When a
 	// fleet restarts, the registry is slow because of the handshakes, and hedges would triple them.
-	// It is divided by the number of hung nodes that a quorum tolerates, because P5's budget has it only once.
-	connectInterval = 3 * time.Second
+	// It is divided by the number of hung nodes that a quorum tolerates, because P5's budget of 3 s has it only once.
+	connectInterval = 2400 * time.Millisecond
 )
 
 // callHedged returns the first successful response of call, which must be safe
@@ -66,7 +66,12 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
 			index, isFound := c.selectEndpoint(nextIndex, pendingCount > 0)
 			if !isFound {
+				timer.Reset(min(hedgeDelay, c.computeConnectDelay()))
 				continue
+			}
+			// An earlier call has left this handshake unfinished, and has waited for it.
+			if attemptCount == 0 && c.endpoints[index].refreshConn().GetState() == connectivity.Connecting && c.lastConnect.Load() != nil {
+				timer.Reset(min(hedgeDelay, c.computeConnectDelay()))
 			}
 			go func() {
 				startTime := time.Now()
@@ -118,9 +123,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 
 // selectEndpoint returns the first endpoint from startIndex on that may take an attempt.
 func (c *Client) selectEndpoint(startIndex int, isHedge bool) (index int, isFound bool) {
-	lastConnect := c.lastConnect.Load()
-	maxHungCount := max(1, (len(c.endpoints)-1)/2)
-	mayConnect := !isHedge || lastConnect == nil || time.Since(*lastConnect) >= connectInterval/time.Duration(maxHungCount)
+	mayConnect := !isHedge || c.computeConnectDelay() == 0
 	for distance := range c.endpoints {
 		index = (startIndex + distance) % len(c.endpoints)
 		if mayConnect || c.endpoints[index].refreshConn().GetState() == connectivity.Ready {
@@ -128,6 +131,16 @@ func (c *Client) selectEndpoint(startIndex int, isHedge bool) (index int, isFoun
 		}
 	}
 	return 0, false
+}
+
+// computeConnectDelay returns the time until a hedge may open a connection.
+func (c *Client) computeConnectDelay() time.Duration {
+	lastConnect := c.lastConnect.Load()
+	if lastConnect == nil {
+		return 0
+	}
+	maxHungCount := max(1, (len(c.endpoints)-1)/2)
+	return max(0, connectInterval/time.Duration(maxHungCount)-time.Since(*lastConnect))
 }
 
 // recordLatency updates the moving average. Concurrent calls may lose a sample.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,4 +119,32 @@ func TestTimeoutDoesNotDialAnotherNodeWithinTheConnectInterval(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestStartingClientPassesAHungMinorityWithinTheBudget(t *testing.T) {
+	const budget = 3 * time.Second
+	for _, nodeCount := range []int{3, 5} {
+		isDialed := make([]atomic.Bool, nodeCount)
+		client := openMockClient(t, nodeCount, func(ctx context.Context, client *Client, nodeIndex int) error {
+			if !isDialed[nodeIndex].Swap(true) {
+				client.lastConnect.Store(new(time.Now()))
+			}
+			if nodeIndex < nodeCount/2 {
+				return delayResponse(ctx, time.Hour)
+			}
+			return nil
+		})
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			for {
+				if _, err := client.LatestNumber("stream", callTimeout); err == nil || time.Since(start) > budget {
+					break
+				}
+				time.Sleep(250 * time.Millisecond)
+			}
+			if elapsed := time.Since(start); elapsed > budget {
+				t.Errorf("node_count=%d: no answer within %v, expected one within %v", nodeCount, elapsed, budget)
+			}
+		})
+	}
 }
