@@ -1,4 +1,4 @@
-# fence-4: An idle log disk that hangs delays the adoption of an epoch (open)
+# fence-4: An idle log disk that hangs delays the adoption of an epoch
 
 Found by a model acting as a tester. One of the head's four log disks was frozen, and then the tail was paused. An append took 15.3 to 15.5 s,
 against 5.0 s without the frozen disk. With two frozen disks and a killed tail it took 21 s. 785233b is affected too.
@@ -6,7 +6,11 @@ against 5.0 s without the frozen disk. With two frozen disks and a killed tail i
 **Cause.** `Adopt` seals the old epoch and then stores the projection. `addCopies` waits for three disks, until one is declared hung after 10 s,
 and then tries the next. Nobody removes the server meanwhile, because its test writes succeed on other disks.
 
-**Status.** No fix was attempted. The tester proposed to return shortly after one copy is durable, or to count the duration of an adoption as disk latency.
-`readCopies` and `PutClusterMap` may have the same delay.
+**Fix.** Once one copy of a projection or map is durable, each group of further copies gets 1 s. A disk whose write is still running gets no other, which could
+overtake it, and `DiscardProjections` refuses meanwhile. In one run each, the append then took 4.0 s (3 s of them the failure timeout), and 2.0 s with two frozen disks and a killed tail.
 
-**Script.** `fence_hung_log_disk_delays_adoption.py`. It passes if a background write reveals the hang first.
+**Rejected.** Counting an adoption as disk latency would remove the server after 5 s. With the tail dead too, the chain would be read-only until the disk counts as hung.
+
+**Test.** `TestProjectionsAndMapsDoNotWaitUntilAnIdleDiskCountsAsHung`.
+
+**Limits.** If the first three disks all hang, or the lookup of a file name does, the wait is still 10 s. With at most three log disks, a file may lack a copy until the next start.

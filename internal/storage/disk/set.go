@@ -183,16 +183,29 @@ var errInProgress = errors.New("write did not complete")
 // RunOnDisks calls action for all disks in parallel. It stops waiting for a disk that
 // hangs, which stays unusable until that call returns. The whole action counts as one operation of its disk.
 func (s *Set) RunOnDisks(disks []*Disk, action func(*Disk) error) (results []error) {
-	return s.runUntilHung(disks, action, func(d *Disk) { d.beginOperation(0) }, (*Disk).endOperation)
+	return s.RunOnPromptDisks(disks, action, platform.NoTimeout, false)
+}
+
+// RunOnPromptDisks is RunOnDisks for an action that needs only one disk. After timeout, it stops
+// waiting for the others once one has succeeded, or at once if hasSucceeded is true. Their actions go on.
+func (s *Set) RunOnPromptDisks(disks []*Disk, action func(*Disk) error, timeout time.Duration, hasSucceeded bool) (results []error) {
+	isFinished := s.startOnDisks(disks, action, func(d *Disk) { d.beginOperation(0) }, (*Disk).endOperation, &results)
+	if !s.waitUntil(timeout, isFinished) && !hasSucceeded {
+		s.waitUntil(platform.NoTimeout, func() bool { return isFinished() || slices.Contains(results, nil) })
+	}
+	return results
 }
 
 // RunTask is RunOnDisks for an action that also waits for locks, peers or other disks. Only its calls to d can show a hang.
 func (s *Set) RunTask(d *Disk, action func() error) error {
-	return s.runUntilHung([]*Disk{d}, func(*Disk) error { return action() }, (*Disk).beginTask, (*Disk).endTask)[0]
+	var results []error
+	s.waitUntil(platform.NoTimeout, s.startOnDisks([]*Disk{d}, func(*Disk) error { return action() }, (*Disk).beginTask, (*Disk).endTask, &results))
+	return results[0]
 }
 
-// runUntilHung calls begin before each action, and end with the mutex held after it.
-func (s *Set) runUntilHung(disks []*Disk, action func(*Disk) error, begin, end func(*Disk)) (results []error) {
+// startOnDisks calls begin before each action, and end with the mutex held after it. isFinished needs
+// the mutex, updates results, and reports whether each action has ended or its disk hangs.
+func (s *Set) startOnDisks(disks []*Disk, action func(*Disk) error, begin, end func(*Disk), results *[]error) (isFinished func() bool) {
 	pending := slices.Repeat([]error{errInProgress}, len(disks))
 	for index, d := range disks {
 		s.tasks.Start(func() {
@@ -205,14 +218,13 @@ func (s *Set) runUntilHung(disks []*Disk, action func(*Disk) error, begin, end f
 			})
 		})
 	}
-	s.waitUntil(platform.NoTimeout, func() bool {
-		results = slices.Clone(pending)
+	return func() bool {
+		*results = slices.Clone(pending)
 		for index, d := range disks {
-			if errors.Is(results[index], errInProgress) && !d.isHung && !s.isStopped {
+			if errors.Is(pending[index], errInProgress) && !d.isHung && !s.isStopped {
 				return false
 			}
 		}
 		return true
-	})
-	return results
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -24,6 +25,9 @@ const (
 	targetCopyCount = 3
 	// readConcurrency is the number of small files that start-up reads at a time.
 	readConcurrency = 16
+	// furtherCopyTimeout bounds the wait for each group of copies once one exists. A disk that
+	// hangs while it is idle counts as hung only after 10 s, which an epoch change must not wait for.
+	furtherCopyTimeout = time.Second
 )
 
 // ErrProjectionConflict reports that an epoch already has another projection.
@@ -36,6 +40,8 @@ type Files struct {
 	disks         *disk.Set
 	backlog       archiveBacklog
 	pendingWrites pendingWrites
+	// writingDisks counts by disk ID. A log disk whose write outlasts its call gets no other, which could overtake it.
+	writingDisks pendingWrites
 	// lock serializes access to the files, and changes of nextProjection.
 	lock platform.Lock
 	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
@@ -47,7 +53,7 @@ type Files struct {
 
 // NewFiles does no I/O.
 func NewFiles(runtime platform.Runtime, tasks *task.Group, disks *disk.Set) *Files {
-	return &Files{runtime: runtime, tasks: tasks, disks: disks, pendingWrites: pendingWrites{counts: map[string]int{}}}
+	return &Files{runtime: runtime, tasks: tasks, disks: disks, pendingWrites: pendingWrites{counts: map[string]int{}}, writingDisks: pendingWrites{counts: map[string]int{}}}
 }
 
 // writeCopies writes the file called name to disks until the holders, which have it
@@ -61,38 +67,43 @@ func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) erro
 		case slices.Contains(holders, d):
 		case d.IsArchive:
 			archiveDisks = append(archiveDisks, d)
-		default:
+		case !f.writingDisks.contains(d.ID):
 			logDisks = append(logDisks, d)
 		}
 	}
-	copyCount, err := f.addCopies(len(holders), logDisks, name, data)
+	copyCount, err := f.addCopies(len(holders), logDisks, name, data, furtherCopyTimeout)
 	switch {
 	case len(archiveDisks) == 0 || copyCount >= targetCopyCount:
 	case copyCount == 0 && !f.backlog.waitUntilEmpty(f.runtime):
 	case copyCount == 0:
-		_, err = f.addCopies(0, archiveDisks, name, data)
+		_, err = f.addCopies(0, archiveDisks, name, data, platform.NoTimeout)
 	default:
 		finish := f.pendingWrites.add(name)
 		f.backlog.add(f.tasks, func() {
 			defer finish()
-			_, _ = f.addCopies(copyCount, archiveDisks, name, data) // The next start adds missing copies.
+			_, _ = f.addCopies(copyCount, archiveDisks, name, data, platform.NoTimeout) // The next start adds missing copies.
 		})
 	}
 	return err
 }
 
 // addCopies writes to candidates in order until there are targetCopyCount copies, and returns their number.
-func (f *Files) addCopies(copyCount int, candidates []*disk.Disk, name string, data []byte) (int, error) {
+func (f *Files) addCopies(copyCount int, candidates []*disk.Disk, name string, data []byte, timeout time.Duration) (int, error) {
 	err := disk.ErrNoDisk
 	for copyCount < targetCopyCount && len(candidates) > 0 {
-		results := f.disks.RunOnDisks(candidates[:min(targetCopyCount-copyCount, len(candidates))], func(d *disk.Disk) error {
+		group, finishes := candidates[:min(targetCopyCount-copyCount, len(candidates))], map[*disk.Disk]func(){}
+		for _, d := range group {
+			finishes[d] = f.writingDisks.add(d.ID)
+		}
+		results := f.disks.RunOnPromptDisks(group, func(d *disk.Disk) error {
+			defer finishes[d]()
 			return d.WriteWithAllReserves(func() error {
 				if err := d.MakeDirectory(filepath.Dir(name)); err != nil {
 					return err
 				}
 				return filesystem.WriteFileAtomically(d.FileSystem, filepath.Join(d.Path, name), data)
 			})
-		})
+		}, timeout, copyCount > 0)
 		for _, result := range results {
 			if result == nil {
 				copyCount++

@@ -61,7 +61,7 @@ func (f *Files) checkCopies(name string) (state CopyState) {
 	return state
 }
 
-// pendingWrites counts, by file name, the writes whose copies are not all made yet. Its mutex precedes no other lock.
+// pendingWrites counts, by name, the writes that have not ended. Its mutex precedes no other lock.
 type pendingWrites struct {
 	mutex  sync.Mutex
 	counts map[string]int
