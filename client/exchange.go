@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// minPollDelay is how long a server is silent or stalled before the client looks for a newer epoch. Its
-	// chain removes it much later, and a mere overload must not make every client connect to the other members.
-	minPollDelay = time.Second
+	// The client looks for a newer epoch once a server has been silent or stalled for 1/pollDelayDivisor of the failure
+	// timeout. Its chain removes it later, and a mere overload must not make every client connect to the other members.
+	pollDelayDivisor = 3
 	// firstPollDelay applies while the client knows no epoch, since the server may have been removed long ago.
 	firstPollDelay = 200 * time.Millisecond
 	// The backoff between attempts in one epoch doubles. A newer epoch ends it at once.
@@ -88,7 +88,8 @@ func (o *operation) newRoleExchange(chain *chainView, serverRole role, r request
 	timer := o.client.router.getTimer(serverRole)
 	e := exchange{
 		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],
-		probeDelay: min(timer.SelectProbeDelay(sizeBytes), o.client.router.maxProbeDelay), pollDelay: minPollDelay,
+		probeDelay: min(timer.SelectProbeDelay(sizeBytes), o.client.router.maxProbeDelay),
+		pollDelay:  o.client.topology.clusterMap.Load().FailureTimeout() / pollDelayDivisor,
 	}
 	if chain.projection.Load() == nil {
 		e.pollDelay = firstPollDelay

@@ -7,8 +7,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
-// movablePollDelay is the poll delay of an append that can move instead. No silent member
-// is removed that soon, and thousands of clients of an overloaded head must not all connect to its chain.
+// movablePollDelay is the poll delay of an append that can move instead. Thousands
+// of clients of an overloaded head must not all connect to its chain.
 const movablePollDelay = 4 * time.Second
 
 // firstEpochWait is how long an append polls a chain whose epoch it could not get, before it polls the next.
@@ -144,7 +144,7 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 		suspected.since = f.router.findAvoidanceStart(c.chain, now)
 	}
 	if suspected.isZero() {
-		return now.Add(maxWait)
+		return f.leaveIfLate(now)
 	}
 	var watcher platform.Signal
 	if isSearching {
@@ -160,9 +160,8 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	f.router.avoidChain(c.chain, causeStall, now)
 	if c.isInFlight() {
 		c.call.Cancel()
-		// Several chains rarely stall at once, so each further copy waits 4 times as long.
 		timer := f.router.getTimer(roleHead)
-		delay := (timer.HedgeDelay() + c.estimateResendTime()) << (2 * min(f.countInFlight()-1, 2))
+		delay := f.scaleHedgeDelay(timer.HedgeDelay() + c.estimateResendTime())
 		hedgeTime := laterTime(suspected.since, c.call.sendTime).Add(delay)
 		if !suspected.isSilent && now.Before(hedgeTime) {
 			return hedgeTime
@@ -170,6 +169,11 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	}
 	f.activateRank(rank, now)
 	return now.Add(maxWait)
+}
+
+// scaleHedgeDelay makes each further copy wait 4 times as long, since several chains rarely stall at once.
+func (f *failover) scaleHedgeDelay(delay time.Duration) time.Duration {
+	return delay << (2 * min(f.countInFlight()-1, 2))
 }
 
 // isExcluded reports whether the append cannot move to the chain at rank.

@@ -41,9 +41,6 @@ var getProcessDescriptors = sync.OnceValue(func() *descriptorBudget {
 // of a slow link does not count.
 const disconnectTimeout = 5 * time.Second
 
-// answerLifetime is how long an answer shows that its server is running.
-const answerLifetime = 500 * time.Millisecond
-
 // connectionPool shares one connection per server. It has no timer: an expired
 // connection is closed when any connection is released. It is safe for concurrent use.
 type connectionPool struct {
@@ -119,8 +116,8 @@ func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
 	}
 }
 
-// inspect reports whether the server at address has just answered, and whether a call holds its connection.
-func (p *connectionPool) inspect(address string) (isAnswering, isInUse bool) {
+// inspect reports whether the server at address has answered within answerLifetime, and whether a call holds its connection.
+func (p *connectionPool) inspect(address string, answerLifetime time.Duration) (isAnswering, isInUse bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	conn := p.connections[address]

@@ -100,14 +100,19 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string,
 // computeBackoff returns the time without a probe that the last answer calls for. The probes
 // of thousands of clients would otherwise take the CPU that a busy head needs for their writes.
 func (s *probeState) computeBackoff() time.Duration {
-	if s.load == nil {
-		return 0
-	}
-	delay := s.load.QueueDelay + s.answerTime.Sub(s.sendTime)
+	delay := s.measureDelay()
 	if delay < minBusyDelay {
 		return 0
 	}
 	return 2 * delay
+}
+
+// measureDelay returns how long a small write would take by the last answer, or zero if that is unknown.
+func (s *probeState) measureDelay() time.Duration {
+	if s.load == nil {
+		return 0
+	}
+	return s.load.QueueDelay + s.answerTime.Sub(s.sendTime)
 }
 
 // computeMoveTime returns when the last answer shows that this chain does better than one that has

@@ -17,6 +17,10 @@ const (
 	maxAvoidanceInterval = 20 * time.Second
 	// A chain that is avoided for stallPollDelay may have an epoch that its old head does not know.
 	stallPollDelay = 3 * time.Second
+	// Appends that have moved do not need that epoch soon. So their clients poll at a random time within pollSpreadPerConnection
+	// times their number, which leaves the next head's processor to the requests that cannot move. A smaller spread is omitted.
+	pollSpreadPerConnection      = 10 * time.Millisecond
+	minPollSpread, maxPollSpread = 500 * time.Millisecond, 6 * time.Second
 
 	// alternativeLifetime is how long a probe's answer shows that a chain takes appends.
 	alternativeLifetime = time.Second
@@ -35,10 +39,11 @@ const (
 	causeFailure
 	causeOverload
 	causeFull
+	causeLatency
 )
 
 // avoidanceRules says how long appends avoid a chain at least, and whether they return only
-// after a probe has shown that it recovered. A new epoch or a receipt ends any avoidance.
+// after a probe has shown that it recovered. A new epoch ends any avoidance, and a receipt any but that for latency.
 var avoidanceRules = [...]struct {
 	duration   time.Duration
 	needsProbe bool
@@ -47,6 +52,7 @@ var avoidanceRules = [...]struct {
 	causeFailure:  {time.Second, false},
 	causeOverload: {200 * time.Millisecond, false},
 	causeFull:     {5 * time.Second, true},
+	causeLatency:  {2 * time.Second, false},
 }
 
 // router holds the state behind one client's placement decisions. It is safe for
@@ -73,9 +79,12 @@ type router struct {
 
 // chainLoad is the router's state for one chain. router.mutex guards it.
 type chainLoad struct {
-	inFlightBytes      int
-	avoidance          avoidance
-	nextRecoveryProbe  time.Time
+	inFlightBytes     int
+	avoidance         avoidance
+	nextRecoveryProbe time.Time
+	// pollTime, unless zero, is when the client looks for a successor of pollEpoch.
+	pollTime           time.Time
+	pollEpoch          uint64
 	congestion         placement.ChainCongestion
 	probes             [roleCount]probeState
 	readerFailureTimes [roleCount]time.Time
@@ -84,6 +93,7 @@ type chainLoad struct {
 // avoidance keeps appends away from a chain while it stays in epoch. The zero value is none.
 type avoidance struct {
 	epoch uint64
+	cause avoidanceCause
 	// If needsProbe is true, endTime is only the time of the next probe.
 	startTime, endTime time.Time
 	minInterval        time.Duration
@@ -159,6 +169,7 @@ func (r *router) describeChain(chain *chainView, now time.Time) placement.Condit
 // tell a client that sends it nothing about its recovery. The probes share one connection.
 func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time) {
 	load := &chain.load
+	r.pollIfDue(chain, now)
 	state := &load.probes[roleHead]
 	mayBeReplaced := state.hasFailed || state.pending.Call != nil || state.load != nil && state.load.IsStalled
 	switch a := &load.avoidance; {
@@ -175,9 +186,34 @@ func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time)
 		return
 	}
 	if mayBeReplaced {
-		chain.poller.refresh()
+		r.schedulePoll(chain, now)
 	}
 	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead))
+}
+
+// schedulePoll makes the client look for a newer epoch of a chain that its appends avoid.
+func (r *router) schedulePoll(chain *chainView, now time.Time) {
+	load, t := &chain.load, r.topology
+	if epoch := chain.projection.Load().ID().Number; load.pollTime.IsZero() || load.pollEpoch != epoch {
+		load.pollTime, load.pollEpoch = now, epoch
+		connectionCount := min(t.maxConnectionCount.Load(), int64(maxPollSpread/pollSpreadPerConnection))
+		if spread := time.Duration(connectionCount) * pollSpreadPerConnection; spread >= minPollSpread {
+			load.pollTime = now.Add(time.Duration(t.runtime.Uint64() % uint64(spread)))
+		}
+	}
+	r.pollIfDue(chain, now)
+}
+
+// pollIfDue also accepts a pollTime beyond every possible delay, which means that the clock stepped back.
+func (r *router) pollIfDue(chain *chainView, now time.Time) {
+	load := &chain.load
+	if load.pollTime.IsZero() || now.Before(load.pollTime) && load.pollTime.Sub(now) <= 2*maxPollSpread {
+		return
+	}
+	load.pollTime = time.Time{}
+	if chain.projection.Load().ID().Number == load.pollEpoch {
+		chain.poller.refresh()
+	}
 }
 
 func (r *router) releaseChain(chain *chainView, sizeBytes int) {
@@ -192,7 +228,9 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	defer r.mutex.Unlock()
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.budget.Deposit()
-	chain.load.avoidance = avoidance{}
+	if chain.load.avoidance.cause != causeLatency {
+		chain.load.avoidance = avoidance{}
+	}
 	chain.load.probes[roleHead].stallTime = time.Time{}
 	chain.load.probes[roleHead].receiptTime = now
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
@@ -257,11 +295,11 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 		return
 	}
 	if cause == causeFailure {
-		chain.poller.refresh()
+		r.schedulePoll(chain, now)
 	}
 	rule := avoidanceRules[cause]
 	chain.load.avoidance = avoidance{
-		epoch: chain.projection.Load().ID().Number, startTime: now, endTime: now.Add(addJitter(r.topology.runtime, rule.duration)),
+		epoch: chain.projection.Load().ID().Number, cause: cause, startTime: now, endTime: now.Add(addJitter(r.topology.runtime, rule.duration)),
 		minInterval: rule.duration, needsProbe: rule.needsProbe,
 	}
 	chain.forEachWindow((*sendWindow).notifyWaiters)

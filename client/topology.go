@@ -29,6 +29,8 @@ const (
 type topology struct {
 	// lastChangeAddress is the server that last committed a change of the map for this client, or nil.
 	lastChangeAddress atomic.Pointer[string]
+	// maxConnectionCount is about the highest that a server has reported.
+	maxConnectionCount atomic.Int64
 
 	runtime    platform.Runtime
 	pool       *connectionPool
@@ -151,9 +153,11 @@ func (t *topology) listChainAddresses(chain *chainView) []string {
 		}
 	}
 	addresses = t.shuffleDistinct(addresses)
+	// A server whose silence has started a poll must not count as answering.
+	answerLifetime := t.clusterMap.Load().FailureTimeout() / pollDelayDivisor / 2
 	ranks := map[string]int{}
 	for _, address := range addresses {
-		switch isAnswering, isInUse := t.pool.inspect(address); {
+		switch isAnswering, isInUse := t.pool.inspect(address, answerLifetime); {
 		case isAnswering:
 			ranks[address] = -2
 		case isInUse:
@@ -221,6 +225,9 @@ func (t *topology) observeResponse(address string, response *protocol.TopologyRe
 		return protocol.Errorf(ErrUnavailable, "server %s has no cluster map yet", address)
 	case m.ClusterID != response.ClusterID:
 		return protocol.Errorf(ErrUnavailable, "server %s belongs to cluster %q, expected %q", address, response.ClusterID, m.ClusterID)
+	}
+	if count := int64(response.ConnectionCount); count > t.maxConnectionCount.Load() {
+		t.maxConnectionCount.Store(count)
 	}
 	t.observeProjection(response.Projection)
 	return nil

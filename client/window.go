@@ -18,10 +18,10 @@ const (
 	minWindowBytes     = 4 << 10
 	initialWindowBytes = 12 << 10
 	// A write in flight cannot move, and a saturated head serves it at the client's fair share.
-	// So a window is at most maxWindowGrowth times what the client has had in flight, and small
+	// So a window is at most its maximum growth times what the client has had in flight, and small
 	// writes queue at a head for at most maxSmallWindowDelay.
-	maxWindowGrowth     = 4
-	maxSmallWindowDelay = time.Second
+	maxSmallWindowGrowth, maxLargeWindowGrowth = 2, 4
+	maxSmallWindowDelay                        = time.Second
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
 	// A queue below minBacklogBytes does not justify a connection to another chain. Thousands of
@@ -51,6 +51,8 @@ type sendWindow struct {
 	activeTime time.Duration
 	// meanLatency rises faster than it falls.
 	meanLatency time.Duration
+	// meanByteSeconds is the mean of each write's latency divided by its size.
+	meanByteSeconds float64
 }
 
 // windowSlot is a write's share of a sendWindow, or its position in the queue. The zero
@@ -76,12 +78,12 @@ type windowWaiter struct {
 }
 
 func newSmallWindow() sendWindow {
-	estimate := throughput.Window{SizeBytes: initialWindowBytes, TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth}
+	estimate := throughput.Window{SizeBytes: initialWindowBytes, TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxSmallWindowGrowth}
 	return sendWindow{minBytes: minWindowBytes, estimate: estimate}
 }
 
 func newLargeWindow() sendWindow {
-	return sendWindow{minBytes: minLargeWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxGrowth: maxWindowGrowth}}
+	return sendWindow{minBytes: minLargeWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxGrowth: maxLargeWindowGrowth}}
 }
 
 // hasRoom reports whether a write may start. It may overshoot the window.
@@ -163,6 +165,8 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	if latency > 0 {
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += max((latency-w.meanLatency)/4, (latency-w.meanLatency)/16)
+		byteSeconds := latency.Seconds() / float64(slot.sizeBytes)
+		w.meanByteSeconds = (3*cmp.Or(w.meanByteSeconds, byteSeconds) + byteSeconds) / 4
 		w.advance(now.Add(-latency), now)
 	}
 	w.addSlotCount(slot.tag, -1)

@@ -8,4 +8,5 @@
   The product is unchanged.
 - **Second reader (a model):** The old test was wrong, but the new one is weaker in two respects. A pinned append that waits 2 s is replaced by a new one. The plain append absorbs the
   epoch change, so this test would no longer notice if a refused connection marked a pinned append as a retry. It also found that the helper could miss its own timeout, which is fixed.
+- **Since then:** `TestRefusedDialDoesNotMarkAPinnedAppendAsARetry` checks that in virtual time, with a mutant. The client was right.
 - **Not measured:** Whether this is more frequent since clients keep their connections open.

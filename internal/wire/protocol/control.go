@@ -36,6 +36,8 @@ type TopologyResponse struct {
 	// Projection is the latest one of the server's chain, if it knows one after KnownEpoch.
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	Load       *Load               `json:"load,omitempty"`
+	// ConnectionCount shows how many clients a failure of such a server makes connect to another.
+	ConnectionCount int `json:"connection_count,omitempty"`
 }
 
 // Load is the state of a head's write path. It affects only where and when clients send.

@@ -1,0 +1,113 @@
+package client
+
+// This file moves an append from a chain that answers its probes and commits, but far later than another.
+// See journal/slow-members.md.
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
+)
+
+const (
+	// An attempt is late once it has taken minLateAge, and lateAgeMultiple times what another chain would.
+	// A small one also needs a probe of its own head that shows minLateProbeDelay.
+	minLateAge        = 250 * time.Millisecond
+	lateAgeMultiple   = 3
+	minLateProbeDelay = 100 * time.Millisecond
+	// A probe that took maxLateProbeDuration may have waited for a pause that has ended, so it is repeated.
+	maxLateProbeDuration = time.Second
+	// A probe's answer predicts the latency for delayLifetimeMultiple times the delay that it shows, and at least for minLateAge.
+	delayLifetimeMultiple = 4
+	// latencyLifetime is how long a receipt predicts the latency.
+	latencyLifetime = 5 * time.Second
+	// A large blob that would take longer than maxResendLatency stays, since a second copy would cost too much of a slow link.
+	maxResendLatency = 500 * time.Millisecond
+)
+
+// leaveIfLate moves an attempt that no suspicion explains to a much faster chain. It returns the time by which it must be called again.
+func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
+	c := &f.candidates[f.active]
+	if !c.isInFlight() {
+		return now.Add(maxWait)
+	}
+	age := now.Sub(c.call.sendTime)
+	if lateAge := f.scaleHedgeDelay(minLateAge); age < lateAge {
+		return c.call.sendTime.Add(lateAge)
+	}
+	rank := -1
+	if f.sizeBytes >= placement.LargeBlobBytes || f.router.isHeadLate(c.chain, c.call, now, f.operation.signal) {
+		rank = f.router.findFasterChain(f.ranking, f.sizeBytes, age/lateAgeMultiple, now, f.operation.signal, f.isExcluded)
+	}
+	if rank < 0 || !f.router.avoidChain(c.chain, causeLatency, now) {
+		return now.Add(age / 4)
+	}
+	c.call.Cancel()
+	f.activateRank(rank, now)
+	return now.Add(maxWait)
+}
+
+// isHeadLate reports whether call is late for this client, and the probes of its head show that other writes are too.
+// Receipts suppress the usual probes, so it sends one unless it has a recent answer, and notifies watcher when that ends.
+func (r *router) isHeadLate(chain *chainView, call pooledCall, now time.Time, watcher platform.Signal) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now.Sub(call.sendTime) < r.timers[roleHead].ProbeDelay() {
+		return false
+	}
+	state := &chain.load.probes[roleHead]
+	if state.predictsLatency(call.conn.address, now) && state.answerTime.Sub(state.sendTime) < maxLateProbeDuration {
+		return state.measureDelay() >= minLateProbeDelay
+	}
+	r.probeServer(chain, roleHead, call.conn.address)
+	state.addWatcher(watcher)
+	return state.pending.Call != nil && now.Sub(state.pending.sendTime) >= minLateProbeDelay
+}
+
+func (s *probeState) predictsLatency(address string, now time.Time) bool {
+	return s.address == address && now.Sub(s.answerTime).Abs() < max(minLateAge, delayLifetimeMultiple*s.measureDelay())
+}
+
+// findFasterChain returns the index in ranking of the first usable chain, if that would answer within maxLatency.
+// Otherwise it returns -1. watcher is notified when a probe ends that may change the result.
+func (r *router) findFasterChain(ranking []uint32, sizeBytes int, maxLatency time.Duration, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, id := range ranking {
+		chain := r.topology.findChain(id)
+		if isExcluded(index) || r.describeChain(chain, now).IsImpaired {
+			continue
+		}
+		if sizeBytes >= placement.LargeBlobBytes {
+			// Only receipts show what this client's own link does to a large blob.
+			if latency := chain.largeWindow.predictLatency(sizeBytes, now); latency > 0 && latency <= min(maxLatency, maxResendLatency) {
+				return index
+			}
+			continue
+		}
+		state, address := &chain.load.probes[roleHead], r.topology.locateServer(chain, roleHead)
+		switch {
+		case !state.predictsLatency(address, now):
+			r.probeServer(chain, roleHead, address)
+			state.addWatcher(watcher)
+			return -1
+		case !state.acceptsWrites():
+		case state.measureDelay() > maxLatency:
+			return -1
+		default:
+			return index
+		}
+	}
+	return -1
+}
+
+// predictLatency returns the latency of a write of sizeBytes, or zero if no write has advanced within latencyLifetime.
+func (w *sendWindow) predictLatency(sizeBytes int, now time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now.Sub(w.lastAdvance).Abs() >= latencyLifetime {
+		return 0
+	}
+	return time.Duration(w.meanByteSeconds * float64(sizeBytes) * float64(time.Second))
+}
