@@ -12,21 +12,22 @@ import (
 type adminCommands struct {
 	Init  initCommand `cmd:"" group:"Administration" help:"Generate configurations and credentials from a cluster file."`
 	Admin struct {
-		InitRegistry    initRegistryCommand    `cmd:"" help:"Load a new cluster's first map into its registry."`
-		AddChain        addChainCommand        `cmd:"" help:"Form new chains from running, unused servers."`
-		AddSpare        addSpareCommand        `cmd:"" help:"Add running, unused servers as spares."`
-		Replace         replaceCommand         `cmd:"" help:"Replace a server with a spare."`
-		Drain           drainCommand           `cmd:"" help:"Take servers out of their chains for maintenance."`
-		Undrain         undrainCommand         `cmd:"" help:"Let drained servers rejoin their chains."`
-		DeclareLost     declareLostCommands    `cmd:"" help:"Declare a server, a disk or log ranges permanently lost."`
-		SetWeight       setWeightCommand       `cmd:"" help:"Set a chain's share of new data."`
-		SetSpareDelay   setSpareDelayCommand   `cmd:"" help:"Set how long a server is away before a spare replaces it."`
-		FinishUpgrade   finishUpgradeCommand   `cmd:"" help:"Turn on the new formats once every server is upgraded. This rules out a downgrade."`
-		Map             mapCommand             `cmd:"" help:"Print the cluster map as JSON."`
-		Token           tokenCommands          `cmd:"" help:"Create, list and revoke access tokens."`
-		Renew           renewCommand           `cmd:"" name:"renew-certificates" help:"Replace the nodes' keys and certificates."`
-		RotateAuthority rotateCommand          `cmd:"" help:"Replace the authority, which revokes every older certificate."`
-		RebuildRegistry rebuildRegistryCommand `cmd:"" help:"Fill an empty registry from the servers' projection stores."`
+		InitRegistry      initRegistryCommand      `cmd:"" help:"Load a new cluster's first map into its registry."`
+		AddChain          addChainCommand          `cmd:"" help:"Form new chains from running, unused servers."`
+		AddSpare          addSpareCommand          `cmd:"" help:"Add running, unused servers as spares."`
+		Replace           replaceCommand           `cmd:"" help:"Replace a server with a spare."`
+		Drain             drainCommand             `cmd:"" help:"Take servers out of their chains for maintenance."`
+		Undrain           undrainCommand           `cmd:"" help:"Let drained servers rejoin their chains."`
+		DeclareLost       declareLostCommands      `cmd:"" help:"Declare a server, a disk or log ranges permanently lost."`
+		SetWeight         setWeightCommand         `cmd:"" help:"Set a chain's share of new data."`
+		SetSpareDelay     setSpareDelayCommand     `cmd:"" help:"Set how long a server is away before a spare replaces it."`
+		SetFailureTimeout setFailureTimeoutCommand `cmd:"" help:"Set how long a member may be silent before its chain removes it."`
+		FinishUpgrade     finishUpgradeCommand     `cmd:"" help:"Turn on the new formats once every server is upgraded. This rules out a downgrade."`
+		Map               mapCommand               `cmd:"" help:"Print the cluster map as JSON."`
+		Token             tokenCommands            `cmd:"" help:"Create, list and revoke access tokens."`
+		Renew             renewCommand             `cmd:"" name:"renew-certificates" help:"Replace the nodes' keys and certificates."`
+		RotateAuthority   rotateCommand            `cmd:"" help:"Replace the authority, which revokes every older certificate."`
+		RebuildRegistry   rebuildRegistryCommand   `cmd:"" help:"Fill an empty registry from the servers' projection stores."`
 	} `cmd:"" group:"Administration" help:"Change a running cluster."`
 }
 
@@ -81,6 +82,15 @@ type setSpareDelayCommand struct {
 
 func (c *setSpareDelayCommand) Run(env *environment) error {
 	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) { return admin.PlanSpareDelay(s, c.Delay) })
+}
+
+type setFailureTimeoutCommand struct {
+	Duration time.Duration `arg:"" help:"From 300ms to 5s. The default of 3s outlasts a pause of 2 s."`
+	changeFlags
+}
+
+func (c *setFailureTimeoutCommand) Run(env *environment) error {
+	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) { return admin.PlanFailureTimeout(s, c.Duration) })
 }
 
 type mapCommand struct{ clientFlags }

@@ -75,6 +75,19 @@ func TestStorm(t *testing.T) {
 	}
 }
 
+// TestSlowMember runs before the parallel tests, because it compares the servers' shares of the processors.
+func TestSlowMember(t *testing.T) {
+	for name, duration := range map[string]time.Duration{"head": time.Second, "tail-short-timeout": time.Second, "all-members": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions(t)
+			options.Duration = duration
+			options.Rate = 100
+			options.Connections = 16
+			runScenario(t, "slow-member", name, options)
+		})
+	}
+}
+
 func runScenario(t *testing.T, scenarioName, caseName string, options scenario.Options) {
 	t.Helper()
 	selected, err := scenario.Find(scenarioName, caseName)

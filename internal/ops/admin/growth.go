@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 )
 
@@ -143,6 +144,19 @@ func PlanSpareDelay(s Snapshot, delay time.Duration) (*Plan, error) {
 		plan.addEffect("spares replace no server automatically")
 	} else {
 		plan.addEffect("a spare replaces a server that has been away for %s (spares: %d)", delay, len(s.Map.Spares))
+	}
+	return plan.finish(s.Map)
+}
+
+// PlanFailureTimeout sets how long a member may be silent before its chain removes it.
+func PlanFailureTimeout(s Snapshot, timeout time.Duration) (*Plan, error) {
+	plan := &Plan{Next: s.Map.Next()}
+	if err := plan.Next.SetFailureTimeout(timeout); err != nil {
+		return nil, invalidf("%v", err)
+	}
+	plan.addEffect("a member is removed once it has been silent for %s", timeout)
+	if timeout < cluster.DefaultFailureTimeout {
+		plan.addEffect("a chain with %d epochs in the last %.0f minutes uses %s", membership.EpochBudget, membership.EpochBudgetPeriod.Minutes(), cluster.DefaultFailureTimeout)
 	}
 	return plan.finish(s.Map)
 }

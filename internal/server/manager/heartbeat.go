@@ -97,6 +97,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		m.monitor.AddLinkState(&heartbeat, peer.Name)
 	}
 	m.monitor.AddEpochState(&heartbeat)
+	m.monitor.AddCPUState(&heartbeat)
 	return heartbeat
 }
 
@@ -142,7 +143,7 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 func hasStateChanged(previous, next *protocol.Heartbeat) bool {
 	return previous.Incarnation != next.Incarnation || previous.Epoch != next.Epoch || previous.HasFailed != next.HasFailed ||
 		previous.IsServing != next.IsServing || previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches) ||
-		previous.ChangeReason != next.ChangeReason
+		previous.ChangeReason != next.ChangeReason || previous.CPUAvailability != next.CPUAvailability
 }
 
 // runHeartbeats watches one peer until it leaves the cluster map or Runtime stops.
@@ -166,7 +167,7 @@ func (m *Manager) runHeartbeats(peer *topology.Peer, signal platform.Signal) {
 				}
 			})
 		}
-		if signal.Wait(m.Runtime.Context(), heartbeatInterval) {
+		if m.waitForSignal(signal, heartbeatInterval) {
 			m.Runtime.Sleep(minimumHeartbeatInterval)
 		}
 	}

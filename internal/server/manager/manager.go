@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// Each tick wakes the process, so a stable chain ticks less often.
+	// Each tick wakes the process, so a stable chain ticks less often. Both scale with the failure timeout, like heartbeatInterval.
 	tickInterval       = 100 * time.Millisecond
 	stableTickInterval = 500 * time.Millisecond
 	// proposalRetryDelay follows a proposal that did not end in a new epoch.
@@ -122,7 +122,7 @@ func (m *Manager) Run() {
 		if snapshot.Chain != nil && m.tick(snapshot) {
 			interval = stableTickInterval
 		}
-		m.tickSignal.Wait(m.Runtime.Context(), interval)
+		m.waitForSignal(m.tickSignal, interval)
 	}
 }
 
@@ -132,6 +132,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 		m.Epochs.Halt(errors.New("this server was declared lost; power it off"))
 	}
 	state := membership.State{History: view.History, Chain: snapshot.Chain, ChainsVersion: snapshot.Map.ChainsVersion, SealedAt: m.Epochs.SealedAt()}
+	state.FailureTimeout = snapshot.Map.FailureTimeout()
 	state.IsWaiverDue = len(m.ListWaiverChanges(view.History)) > 0
 	if view.IsServing() {
 		state.CommitPendingSince = view.Replica.Progress().PendingSince
@@ -159,9 +160,15 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	}
 	progress := m.Handovers.Advance(view, &own)
 	state.IsHandoverDue = progress.IsDue
+	previousTimeout := m.monitor.FailureTimeout()
 	if plan := m.monitor.Decide(state); plan != nil && !m.admissionBackoff.isDelaying(view, plan, m.Runtime.Now()) {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
+	if timeout := m.monitor.FailureTimeout(); timeout != previousTimeout {
+		m.Logger.Info("the failure timeout changed", "timeout", timeout, "configured", state.FailureTimeout)
+		m.wakeHeartbeats()
+	}
+	m.startCPUTest()
 	if m.monitor.IsSendingDelayedBatch() {
 		m.ReportDelayedCommit()
 	}

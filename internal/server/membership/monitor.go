@@ -12,18 +12,12 @@ import (
 
 const (
 	// AnswerTimeout is how long a reply shows that a server is answering, beyond the round trip of the
-	// next. A gap of that length between calls of Monitor.Tick is a pause of this process.
+	// next. A gap of that length between calls of Monitor.Tick is a pause of this process. Both uses scale with the failure timeout.
 	AnswerTimeout = time.Second
-	// removalTimeout is how long a member may be silent or have a hung disk.
+	// removalTimeout is how long a member may have a hung disk or a failed link, whatever the failure timeout.
 	removalTimeout = 5 * time.Second
 	// suspicionTimeout leaves the 3 s of removalTimeout in which a registry client gives up on a hung node.
 	suspicionTimeout = 2 * time.Second
-
-	// A disk is slow while its latency exceeds slowLatency and slowFactor times
-	// that of every other member. After slowTimeout the member is removed.
-	slowLatency = 250 * time.Millisecond
-	slowFactor  = 8
-	slowTimeout = 10 * time.Second
 
 	// Probation doubles with each removal, and resets after healthyPeriod as a member.
 	minimumProbation = 2 * time.Second
@@ -43,11 +37,12 @@ type observation struct {
 	// hasFailure is true if a heartbeat failed after lastReply, and isRefused if
 	// no process was listening.
 	hasFailure, isRefused bool
-	// slowSince and probationSince are zero while the condition does not hold.
-	slowSince, probationSince time.Time
-	admittedAt, lastMemberAt  time.Time
-	removalCount              int
-	link                      linkState
+	// These are zero while the condition does not hold.
+	slowDiskSince, probationSince time.Time
+	cpu                           cpuComparison
+	admittedAt, lastMemberAt      time.Time
+	removalCount                  int
+	link                          linkState
 	// wasBottleneck is true from a slow transfer to or from this server that ends an epoch, until a later epoch includes it.
 	wasBottleneck bool
 }
@@ -72,16 +67,26 @@ type Monitor struct {
 	// spareFailureTimes holds, by name, when a spare last failed its check.
 	spareFailureTimes map[string]time.Time
 	transfer          transferState
+	cpuTest           cpuTestState
+	// slowMember is the member that the last Decide omitted as slow, or "".
+	slowMember string
+
+	// failureTimeout last decreased at shortenedAt. It is at least the default until budgetRenewalTime.
+	failureTimeout                 time.Duration
+	shortenedAt, budgetRenewalTime time.Time
 }
 
 // NewMonitor returns the monitor of the server called name.
 func NewMonitor(name string, now time.Time) *Monitor {
-	return &Monitor{name: name, observations: map[string]*observation{}, now: now, resumedAt: now, spareFailureTimes: map[string]time.Time{}}
+	return &Monitor{
+		name: name, observations: map[string]*observation{}, now: now, resumedAt: now, spareFailureTimes: map[string]time.Time{},
+		failureTimeout: cluster.DefaultFailureTimeout,
+	}
 }
 
 // Tick sets the time for the calls that follow.
 func (m *Monitor) Tick(now time.Time) {
-	if gap := now.Sub(m.now); gap >= AnswerTimeout || gap < 0 {
+	if gap := now.Sub(m.now); gap >= m.ScaleInterval(AnswerTimeout) || gap < 0 {
 		m.resumedAt, m.dueSince = now, time.Time{}
 	}
 	m.now = now
@@ -99,9 +104,9 @@ func (m *Monitor) MeasureSince(start time.Time) time.Duration {
 // IsStable reports whether every member answers and no change is pending, so
 // that no timer of Decide is about to expire.
 func (m *Monitor) IsStable() bool {
-	return m.dueSince.IsZero() && m.isMember(m.name) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
+	return m.dueSince.IsZero() && m.isMember(m.name) && !m.isRecent(m.cpuTest.lateAt, lateTimerLifetime) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
 		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
-		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency ||
+		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowDiskLatency || m.findObservation(member.Name).cpu.isSuspected() ||
 			heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
 	})
 }
@@ -134,7 +139,7 @@ func (m *Monitor) findObservation(name string) *observation {
 func (m *Monitor) RecordReply(heartbeat protocol.Heartbeat) {
 	o := m.findObservation(heartbeat.Name)
 	if o.heartbeat.Incarnation != heartbeat.Incarnation {
-		o.slowSince, o.probationSince = time.Time{}, time.Time{}
+		o.slowDiskSince, o.probationSince, o.cpu = time.Time{}, time.Time{}, cpuComparison{}
 		o.link = linkState{isTesting: o.link.isTesting}
 	}
 	o.heartbeat, o.lastReply, o.hasFailure, o.isRefused = heartbeat, m.now, false, false
@@ -150,7 +155,7 @@ func (m *Monitor) RecordFailure(name string, isRefused bool) {
 // FindHeartbeat returns a server's last heartbeat, and whether it is answering.
 func (m *Monitor) FindHeartbeat(name string) (heartbeat protocol.Heartbeat, isAnswering bool) {
 	o := m.findObservation(name)
-	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < AnswerTimeout+o.roundTrip
+	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < m.ScaleInterval(AnswerTimeout)+o.roundTrip
 }
 
 // isUsable reports whether a server answers and its disk makes progress.
@@ -226,22 +231,20 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 
 // updateTimers starts and stops a server's slowness and probation timers, and notes a failed link.
 func (m *Monitor) updateTimers(name string) {
-	o, isSlow := m.findObservation(name), false
+	o := m.findObservation(name)
 	o.link.hasFailed = o.link.hasFailed || m.MeasureSince(o.link.pendingSince) >= m.ComputeLinkTestTimeout(name)
-	latencyLimit, chainSpace := slowLatency, protocol.SpaceAvailable
+	chainSpace := protocol.SpaceAvailable
 	for _, member := range m.listMembers() {
 		if member.Name != name {
-			latencyLimit = max(latencyLimit, slowFactor*m.findObservation(member.Name).heartbeat.DiskLatency)
 			chainSpace = max(chainSpace, m.findObservation(member.Name).heartbeat.Space)
-			isSlow = o.heartbeat.DiskLatency > latencyLimit
 		}
 	}
-	m.runTimer(&o.slowSince, isSlow)
+	m.updateSlowTimers(name)
 	// A server that can store no batch would add no copy, and would stop a chain that takes blobs.
 	canKeepUp := o.heartbeat.Space != protocol.SpaceExhausted || chainSpace != protocol.SpaceAvailable
 	// If the other link is slow too, an admission would only end the transfer of the same batch again.
 	canKeepUp = canKeepUp && (!o.wasBottleneck || !m.isCommitAwaitingTransfer())
-	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && !m.isCutFromMember(name) && !isSlow && canKeepUp && o.heartbeat.IsProbeValid)
+	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && !m.isCutFromMember(name) && !m.isSlow(name) && canKeepUp && o.heartbeat.IsProbeValid)
 }
 
 func (m *Monitor) runTimer(since *time.Time, isRunning bool) {
@@ -250,12 +253,6 @@ func (m *Monitor) runTimer(since *time.Time, isRunning bool) {
 	} else if since.IsZero() {
 		*since = m.now
 	}
-}
-
-// isSlow reports whether a server should be left out for its disk latency.
-func (m *Monitor) isSlow(name string) bool {
-	since := m.findObservation(name).slowSince
-	return !since.IsZero() && (!m.isMember(name) || m.MeasureSince(since) >= slowTimeout)
 }
 
 func (m *Monitor) hasPassedProbation(name string) bool {

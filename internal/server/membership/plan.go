@@ -43,6 +43,8 @@ type State struct {
 	History       *cluster.History
 	Chain         *cluster.Chain
 	ChainsVersion uint64
+	// FailureTimeout is that of the cluster map. Zero selects the default.
+	FailureTimeout time.Duration
 	// IsHandoverDue is true if this server would propose grants.
 	IsHandoverDue bool
 	// IsWaiverDue is true if this server would add or end a waiver.
@@ -75,6 +77,10 @@ type Plan struct {
 // Decide returns the change that is due, or nil. The caller has recorded this
 // server's own heartbeat.
 func (m *Monitor) Decide(state State) *Plan {
+	if state.History.Latest() != m.projection {
+		m.observeBudget(state.History)
+	}
+	m.selectFailureTimeout(state.FailureTimeout)
 	m.observeEpoch(state.History.Latest(), state.Chain)
 	m.observeDrains(state.Chain)
 	plan := &Plan{}
@@ -85,8 +91,9 @@ func (m *Monitor) Decide(state State) *Plan {
 		}
 	}
 	m.observeTransfer(state, plan.Reporters)
-	// The bottleneck is treated as silent, since a seal's extension would take the same link.
-	plan.Reporters = slices.DeleteFunc(plan.Reporters, func(name string) bool { return name == m.transfer.bottleneck })
+	// A slow member is treated as silent, since it would delay the seal too.
+	m.slowMember = m.findSlowMember(state.Chain, plan.Reporters)
+	plan.Reporters = slices.DeleteFunc(plan.Reporters, func(name string) bool { return name == m.slowMember })
 	var isDeferring bool
 	plan.Members, isDeferring = m.selectMembers(state.Chain, plan.Reporters)
 	m.changeReason, m.commitStall = "", m.MeasureSince(state.CommitPendingSince)
@@ -221,8 +228,8 @@ func (m *Monitor) findReason(state State, plan *Plan, isDeferring bool) (reason 
 	}
 	if m.changeReason != "" {
 		// After a pause, peers' heartbeats need a round to list this server again.
-		if m.now.Sub(m.resumedAt) < AnswerTimeout && len(plan.Members) < len(plan.Reporters) {
-			delay += AnswerTimeout
+		if timeout := m.ScaleInterval(AnswerTimeout); m.now.Sub(m.resumedAt) < timeout && len(plan.Members) < len(plan.Reporters) {
+			delay += timeout
 		}
 		return m.changeReason, delay
 	}
@@ -286,8 +293,8 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 			return member.Name + " stopped"
 		case !o.hasFailure && isCurrent && o.heartbeat.Incarnation != member.Incarnation:
 			return member.Name + " restarted"
-		case min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt)) >= removalTimeout:
-			return fmt.Sprintf("%s did not answer %s for %v", member.Name, m.name, removalTimeout)
+		case m.hasTimedOut(o):
+			return fmt.Sprintf("%s did not answer %s for %v", member.Name, m.name, m.failureTimeout)
 		case isCurrent && o.heartbeat.CertificateError != "":
 			return member.Name + " has an unusable certificate"
 		case isCurrent && o.heartbeat.HasFailed:
@@ -323,8 +330,8 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 	switch {
 	case m.MeasureSince(state.SealedAt) >= sealedTimeout:
 		return m.name + " was sealed and no epoch followed"
-	case m.transfer.bottleneck != "":
-		return fmt.Sprintf("the link of %s was too slow to commit a batch in %v", m.transfer.bottleneck, commitTimeout)
+	case m.slowMember != "":
+		return fmt.Sprintf("the %s of %s is much slower than its peers'", m.findSlowResource(m.slowMember), m.slowMember)
 	case m.MeasureSince(state.CommitPendingSince) >= commitTimeout && !m.isCommitAwaitingTransfer():
 		return fmt.Sprintf("nothing was committed for %v", commitTimeout)
 	case !m.projection.IsWritable() && len(plan.Members) >= 2:
@@ -361,8 +368,6 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 		heartbeat, _ := m.FindHeartbeat(member.Name)
 		isKept := slices.Contains(plan.Members, member.Name)
 		switch {
-		case !isKept && m.isSlow(member.Name):
-			return "the disk of " + member.Name + " is much slower than its peers'"
 		case !isKept && (!hasFailedLink || state.Chain.FindServer(member.Name).State == cluster.ServerDrained):
 			return member.Name + " is drained"
 		case !member.Repairing || heartbeat.MissingBytes == nil || leastMissing == ^uint64(0) || *heartbeat.MissingBytes > leastMissing:

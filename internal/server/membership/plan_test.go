@@ -92,7 +92,7 @@ func TestShortPausesChangeNothingAndSilenceRemoves(t *testing.T) {
 		f.silent = []string{"b"}
 		f.expectNoPlan(2 * time.Second)
 	}
-	f.expectPlan(2900*time.Millisecond, 3200*time.Millisecond, "a", "c")
+	f.expectPlan(900*time.Millisecond, 1200*time.Millisecond, "a", "c")
 }
 
 func TestStoppedProcessIsRemovedAtOnce(t *testing.T) {
@@ -122,7 +122,7 @@ func TestHungAndSlowDisks(t *testing.T) {
 	setLatency(f, time.Second, "a", "b", "c")
 	f.expectNoPlan(time.Minute)
 	setLatency(f, time.Second, "b")
-	f.expectPlan(slowTimeout, slowTimeout+time.Second, "a", "c")
+	f.expectPlan(slowDiskTimeout, slowDiskTimeout+time.Second, "a", "c")
 
 	f = newFixture(t, "a", "a", "b", "c")
 	f.expectNoPlan(2 * time.Second)

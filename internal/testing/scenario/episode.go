@@ -99,9 +99,9 @@ func (e *episode) drawDelay() time.Duration {
 	return drawDuration(e.random, 0, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second}[e.random.IntN(3)])
 }
 
-// drawFaultDuration returns a time that is short, close to the removal timeout, or beyond it.
+// drawFaultDuration returns a time that is short, close to the timeout of silence or of a link, or beyond it.
 func (e *episode) drawFaultDuration() time.Duration {
-	bounds := [][2]time.Duration{{0, 200}, {200, 3000}, {4500, 6000}, {6000, 10000}}[e.random.IntN(4)]
+	bounds := [][2]time.Duration{{0, 200}, {200, 3000}, {2500, 4000}, {4500, 6000}, {6000, 10000}}[e.random.IntN(5)]
 	return drawDuration(e.random, bounds[0]*time.Millisecond, bounds[1]*time.Millisecond)
 }
 

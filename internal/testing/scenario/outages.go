@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 )
 
@@ -23,8 +24,9 @@ type outage struct {
 }
 
 const (
-	crashGap  = 500 * time.Millisecond
-	silentGap = 7 * time.Second
+	crashGap    = 500 * time.Millisecond
+	silentGap   = 3500 * time.Millisecond
+	hungDiskGap = 7 * time.Second
 	// maxSmallLatency is the target with several chains, where appends move to another.
 	maxSmallLatency = 500 * time.Millisecond
 )
@@ -39,6 +41,10 @@ func listFailoverCases() []Case {
 			cases = append(cases,
 				Case{"kill-" + role + suffix, outage{Layout{Chains: chainCount}, kill, 3 * time.Second, crashGap}.run},
 				Case{"silent-" + role + suffix, outage{Layout{Chains: chainCount}, pause, 9 * time.Second, silentGap}.run})
+			if chainCount == 1 {
+				layout := Layout{Chains: 1, FailureTimeout: cluster.MinFailureTimeout}
+				cases = append(cases, Case{"silent-" + role + "-short-timeout", outage{layout, pause, 3 * time.Second, time.Second}.run})
+			}
 		}
 	}
 	return cases
@@ -48,7 +54,7 @@ func listHungDiskCases() []Case {
 	var cases []Case
 	for index, role := range roles {
 		freeze := func(t *Testbed, members []string) (undoFunc, error) { return t.FreezeDisk(members[index]) }
-		cases = append(cases, Case{role, outage{Layout{Chains: 1, HasLoopDisks: true}, freeze, 15 * time.Second, silentGap}.run})
+		cases = append(cases, Case{role, outage{Layout{Chains: 1, HasLoopDisks: true}, freeze, 15 * time.Second, hungDiskGap}.run})
 	}
 	return cases
 }

@@ -24,7 +24,7 @@ import (
 const (
 	maxOverloadMemoryMebibytes = 1024
 	floodBlobBytes             = 1 << 20
-	// floodPause stays below the removal timeout.
+	// floodPause stays below the longest failure timeout, which its case sets.
 	floodPause   = 3 * time.Second
 	floodTimeout = client.DefaultTimeout
 )
@@ -33,15 +33,15 @@ const (
 type overloadFunc func(ctx context.Context, t *Testbed, clientCount int, report *Report) error
 
 func listOverloadCases() []Case {
-	return []Case{{"full-queue", prepareOverload(floodHead, 2000)}, {"reconnect", prepareOverload(connectAtOnce, 9000)}}
+	return []Case{{"full-queue", prepareOverload(floodHead, 2000, cluster.MaxFailureTimeout)}, {"reconnect", prepareOverload(connectAtOnce, 9000, 0)}}
 }
 
 // prepareOverload returns a case in which overload must cost neither an epoch nor unbounded memory.
-func prepareOverload(overload overloadFunc, defaultClientCount int) runFunc {
+func prepareOverload(overload overloadFunc, defaultClientCount int, failureTimeout time.Duration) runFunc {
 	return func(ctx context.Context, options Options, report *Report) error {
 		clientCount := cmp.Or(options.Connections, defaultClientCount)
 		options.Connections = 0 // The measured load keeps its own.
-		return RunTestbed(ctx, options, Layout{Chains: 1}, func(t *Testbed) error {
+		return RunTestbed(ctx, options, Layout{Chains: 1, FailureTimeout: failureTimeout}, func(t *Testbed) error {
 			measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error { return overload(ctx, t, clientCount, report) })
 			if err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 )
 
@@ -96,7 +97,7 @@ func (t *Testbed) pausePeriodically(ctx context.Context, period, duration time.D
 
 // runPausesNearTimeout makes servers resume just as their peers decide to remove them.
 func runPausesNearTimeout(ctx context.Context, options Options, report *Report) error {
-	const shortestPause, longestPause, gap = 4500 * time.Millisecond, 5700 * time.Millisecond, 3 * time.Second
+	const shortestPause, longestPause, gap = cluster.DefaultFailureTimeout - 500*time.Millisecond, cluster.DefaultFailureTimeout + 700*time.Millisecond, 3 * time.Second
 	return RunTestbed(ctx, options, Layout{Chains: 1}, func(t *Testbed) error {
 		random := rand.New(rand.NewPCG(options.Seed, 0))
 		servers := t.listServers(0)

@@ -62,12 +62,13 @@ type runFunc func(ctx context.Context, options Options, report *Report) error
 func List() []Scenario {
 	return []Scenario{
 		{"pause-flapping", "One of 60 servers pauses for 2 s every minute, then every 5 s.", listFlappingCases()},
-		{"pause-near-timeout", "Members pause for about as long as the removal timeout.", []Case{{"all-roles", runPausesNearTimeout}}},
+		{"pause-near-timeout", "Members pause for about as long as the failure timeout.", []Case{{"all-roles", runPausesNearTimeout}}},
 		{"crash-loop", "A server crashes again soon after each start.", listCrashLoopCases()},
 		{"partitions", "Links between members fail in one or both directions.", listPartitionCases()},
 		{"hung-disk", "A member's disk hangs while its process answers. Needs root.", listHungDiskCases()},
 		{"proposer-crash", "The proposer of an epoch is killed in mid-change.", []Case{{"after-seal", runProposerCrash}}},
 		{"failover", "Each role is killed or goes silent, on one chain and on several.", listFailoverCases()},
+		{"slow-member", "A member runs a tenth of the time, or all members do.", listSlowMemberCases()},
 		{"repair", "A server returns far behind while appends keep arriving.", listRepairCases()},
 		{"stale-head", "A head or tail is replaced while paused or cut off with clients, and resumes.", listStaleCases()},
 		{"overload", "Clients flood a chain, or connect in thousands at once.", listOverloadCases()},

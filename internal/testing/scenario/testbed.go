@@ -49,6 +49,8 @@ type Layout struct {
 	HasDirectPeers bool
 	// HasLightWorkload makes the recorded workload negligible beside a small capacity.
 	HasLightWorkload bool
+	// FailureTimeout is zero for the default.
+	FailureTimeout time.Duration
 }
 
 // Testbed is a local cluster whose faults and client operations are recorded.
@@ -104,6 +106,11 @@ func (t *Testbed) run(ctx context.Context, layout Layout, run func(*Testbed) err
 	}()
 	if err := t.start(ctx, layout); err != nil {
 		return err
+	}
+	if layout.FailureTimeout != 0 {
+		if err := t.setFailureTimeout(ctx, layout.FailureTimeout); err != nil {
+			return err
+		}
 	}
 	err := run(t)
 	if t.proxies != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
 )
@@ -14,10 +15,12 @@ import (
 type profile struct {
 	chainCount, diskCount, clientCount int
 	hasSpare                           bool
-	segmentBytes                       uint64
-	sizes                              replication.Sizes
-	cacheBytes                         int
-	scrubBytesPerSecond                uint64
+	// failureTimeout is zero for the default.
+	failureTimeout      time.Duration
+	segmentBytes        uint64
+	sizes               replication.Sizes
+	cacheBytes          int
+	scrubBytesPerSecond uint64
 
 	archiveDiskCount int
 	packBytes        uint64
@@ -122,6 +125,9 @@ func drawProfile(s *scheduler.Scheduler) profile {
 	}
 	p.hasSpare = !p.isLossy && s.DrawBool(0.2)
 	p.hasRollback = !p.isLossy && !p.hasSpare && s.DrawBool(0.3)
+	if s.DrawBool(0.1) {
+		p.failureTimeout = pick(s, cluster.MinFailureTimeout, time.Second, cluster.MaxFailureTimeout)
+	}
 	p.faults = drawFaults(s, &p)
 	if p.focus&areaArchive != 0 {
 		p.addStepFaults()

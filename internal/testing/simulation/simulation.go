@@ -151,6 +151,7 @@ func (s *simulation) startCluster() error {
 	if s.profile.instrumentCount > 0 {
 		clusterMap.MinimumFormat = cluster.StreamFormat
 	}
+	clusterMap.FailureTimeoutMilliseconds = uint32(s.profile.failureTimeout.Milliseconds())
 	if s.profile.hasSpare {
 		clusterMap.Spares = s.addServers(1)
 		clusterMap.SpareDelaySeconds = 3

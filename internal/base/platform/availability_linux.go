@@ -1,0 +1,22 @@
+package platform
+
+import (
+	"runtime"
+	"time"
+)
+
+// MeasureCPUAvailability implements CPUTester. The process's other tasks interrupt the test
+// only if they occupy all of its processors, which its CPU time then shows.
+func (System) MeasureCPUAvailability(duration time.Duration) float64 {
+	// maxStep is the longest time between two readings of the clock that counts as running.
+	const maxStep = 200 * time.Microsecond
+	start, startCPUTime, processorCount := time.Now(), measureCPUTime(), runtime.GOMAXPROCS(0)
+	var elapsed, running time.Duration
+	for elapsed < duration {
+		previous := elapsed
+		elapsed = time.Since(start)
+		running += min(elapsed-previous, maxStep)
+	}
+	perProcessor := (measureCPUTime() - startCPUTime) / time.Duration(processorCount)
+	return min(float64(max(running, perProcessor))/float64(elapsed), 1)
+}

@@ -1,0 +1,53 @@
+package membership
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// A failure timeout below the default applies only while the chain has had fewer than EpochBudget epochs
+// within EpochBudgetPeriod. A removal and the return take three. See journal/failure-timeout.md.
+const (
+	EpochBudget       = 30
+	EpochBudgetPeriod = time.Hour
+)
+
+// observeBudget notes when the budget of history is no longer spent. All servers derive the same time, also after a restart.
+func (m *Monitor) observeBudget(history *cluster.History) {
+	m.budgetRenewalTime = time.Time{}
+	if history.Length() >= EpochBudget {
+		m.budgetRenewalTime = history.Find(history.Length() - EpochBudget + 1).Time.Add(EpochBudgetPeriod)
+	}
+}
+
+// selectFailureTimeout applies the budget to configured, which is zero for the default.
+func (m *Monitor) selectFailureTimeout(configured time.Duration) {
+	timeout := cmp.Or(configured, cluster.DefaultFailureTimeout)
+	if m.now.Before(m.budgetRenewalTime) {
+		timeout = max(timeout, cluster.DefaultFailureTimeout)
+	}
+	if timeout < m.failureTimeout {
+		// The last replies are as old as the previous heartbeat interval.
+		m.shortenedAt = m.now
+	}
+	m.failureTimeout = timeout
+}
+
+// FailureTimeout returns the timeout of the last Decide.
+func (m *Monitor) FailureTimeout() time.Duration { return m.failureTimeout }
+
+// ScaleInterval shortens interval, which suits the default failure timeout, in proportion to the current one.
+func (m *Monitor) ScaleInterval(interval time.Duration) time.Duration {
+	return min(interval, time.Duration(float64(interval)*float64(m.failureTimeout)/float64(cluster.DefaultFailureTimeout)))
+}
+
+// hasTimedOut reports whether a member has not answered for the failure timeout. Replies are a round trip further apart than requests.
+func (m *Monitor) hasTimedOut(o *observation) bool {
+	silence := min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt))
+	if m.isRecent(m.shortenedAt, cluster.MaxFailureTimeout) && o.lastReply.Before(m.shortenedAt) {
+		return silence >= cluster.DefaultFailureTimeout
+	}
+	return silence >= min(m.failureTimeout+o.roundTrip, cluster.MaxFailureTimeout)
+}

@@ -1,0 +1,46 @@
+# Slow members
+
+## Problem
+
+A member that ran 10 ms of every 100 was never removed, because only its disk was compared. Keyed appends waited 25 s. Plain appends waited up to 7.5 s,
+because such a head answers probes and commits, so it is neither silent nor stalled.
+
+## Which member is slow
+
+The head does several times the work of the others, so every passive measure blames it when the whole chain is overloaded.
+
+| Option | Why not |
+| --- | --- |
+| Heartbeat round trips, or commit latency by member | A saturated head has the longest, and its successor would be no better |
+| Timer lateness minus CPU time | Under equal CPU quotas only the head is throttled |
+| The length of the gaps | A quota with a period of 100 ms makes the same gaps |
+| Remove the head and see whether that helps | It removes a healthy member once per overload |
+| **The same test on every member** | Chosen |
+
+Two late timers in sequence make a server spin one task for 0.1 to 1 s. Its availability is the larger of that task's running time and the process's CPU time per processor, as a share of the test.
+Only a result under a third makes the others test themselves. Disk, processor and link now share one rule: a slow member is treated as silent, so the seal does not wait for it either.
+
+Wrong at first:
+
+- **A factor of 4, and a timer that one equal result restarts.** With nine servers on one core, the slow one measured 0.03 to 0.44 and its peers 0.10 to 0.56, so it was never removed.
+  The factor is 3, and the timer now runs backwards during an equal result.
+- **Fixed timer intervals.** A tick of 500 ms that starts when the process resumes ends 5 ms before a later resumption, every time. Intervals are now up to a quarter shorter at random.
+
+A process that runs for over 0.1 s at a time is tested for a third of its last delay. One that is stopped for 2 s at a time and then runs for over 1 s counts as pausing, and stays.
+
+## Leaving a slow chain
+
+An attempt moves once it has taken 250 ms, its own head's probe shows 100 ms, and another head's probe predicts a third of its age. The chain is then avoided for 2 s, whatever receipts arrive.
+A large blob compares with the client's recent receipts instead, and only if a copy would take under 0.5 s.
+
+| Version | Failure |
+| --- | --- |
+| No probe of the own head | A single held request moved, and 65 of 9,900 appends were stored twice after a pause of all servers |
+| Compare the two probes instead of the age; the other chain's mean latency counts too | Stale values of 300 and 100 ms blocked the move for 0.9 s |
+| Large blobs by mean latency | On a slow client link, a blob was sent twice |
+
+## The connections after a fail-over
+
+Appends that had moved still took up to 1.4 s when the chain changed its epoch, 3 s after the fault: all 450 clients connected to the new head at once, on the core that the other chains shared.
+They do not even use a chain of two members. Servers now report their number of connections, and such a client polls at a random time within 10 ms per connection, up to 6 s.
+A fixed spread would delay a lone client for nothing.

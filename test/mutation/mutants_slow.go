@@ -1,0 +1,62 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"P5", "Silence counts for the default timeout whatever the map says", testID{"test/rules", "TestP5SilentMemberIsRemovedAfterTheFailureTimeoutAndNoSooner"}, []edit{
+		{"server/manager/manager.go", "state.FailureTimeout = snapshot.Map.FailureTimeout()", ""},
+	}},
+	{"P5", "Heartbeats and ticks do not scale with the failure timeout", testID{"test/rules", "TestP5SilentMemberIsRemovedAfterTheFailureTimeoutAndNoSooner"}, []edit{
+		{"server/manager/cputest.go", "interval = m.monitor.ScaleInterval(interval)", ""},
+	}},
+	{"P5", "A server notices only the pauses that are long for the default timeout", testID{"test/rules", "TestP5SilentMemberIsRemovedAfterTheFailureTimeoutAndNoSooner"}, []edit{
+		{"server/membership/monitor.go", "gap >= m.ScaleInterval(AnswerTimeout)", "gap >= AnswerTimeout"},
+	}},
+	{"P5", "A short failure timeout has no budget", testID{"test/rules", "TestP5FlappingServerSpendsABoundedNumberOfEpochs"}, []edit{
+		{"server/membership/timeout.go", "if m.now.Before(m.budgetRenewalTime) {", "if false {"},
+	}},
+	{"P5", "A short failure timeout applies to disks", testID{"test/rules", "TestP5ShortFailureTimeoutLeavesDisksTheirTimeout"}, []edit{
+		{"server/membership/plan.go", "o.heartbeat.DiskLatency >= removalTimeout", "o.heartbeat.DiskLatency >= m.failureTimeout"},
+	}},
+	{"P5", "A starved member stays", testID{"internal/server/membership", "TestStarvedMemberIsRemovedWithoutItsReportAndStaysOutUntilItRecovers"}, []edit{
+		{"server/membership/slow.go", "o.cpu.slowTime >= m.failureTimeout", "false"},
+	}},
+	{"P5", "A starved server passes its probation", testID{"internal/server/membership", "TestStarvedServerIsNotAdmitted"}, []edit{
+		{"server/membership/slow.go", "isOutside && o.cpu.isSuspected()", "false"},
+	}},
+	{"P5", "A starved member is removed although the others are no faster", testID{"internal/server/membership", "TestMemberStaysUnlessEveryOtherIsKnownToBeMuchFaster"}, []edit{
+		{"server/membership/slow.go", "other.CPUAvailability > slowCPUFactor*o.heartbeat.CPUAvailability", "true"},
+	}},
+	{"P5", "A starved member is removed before each other has a result", testID{"internal/server/membership", "TestMemberStaysUnlessEveryOtherIsKnownToBeMuchFaster"}, []edit{
+		{"server/membership/slow.go", "case o.cpu.isComplete && (", "case ("},
+	}},
+	{"P5", "A slow member leaves a lone one behind", testID{"internal/server/membership", "TestStarvedMemberStaysIfOnlyOneOtherServerAnswers"}, []edit{
+		{"server/membership/slow.go", "!m.hasLinkedPair(others)", "len(others) == 0"},
+	}},
+	{"P5", "CPU tests do not back off", testID{"internal/server/membership", "TestCPUIsTestedOnlyAfterRepeatedDelaysAndThenLessOften"}, []edit{
+		{"server/membership/slow.go", "max(2*t.backoff,", "max(t.backoff,"},
+	}},
+	{"P5", "An append waits for a slow chain", testID{"client", "TestAppendsLeaveAChainThatAnswersFarLaterThanAnother"}, []edit{
+		{"../client/failover.go", "return f.leaveIfLate(now)", "return now.Add(maxWait)"},
+	}},
+	{"P5", "A late append moves to a chain that is as slow", testID{"client", "TestAppendsStayWhileEveryChainIsSlow"}, []edit{
+		{"../client/slowchain.go", "case state.measureDelay() > maxLatency:", "case false:"},
+	}},
+	{"P5", "A large append waits for a slow chain", testID{"client", "TestConcurrentLargeAppendsLeaveASlowChain"}, []edit{
+		{"../client/slowchain.go", "latency > 0 &&", "latency < 0 &&"},
+	}},
+	{"P5", "All clients connect to the next head at once", testID{"client", "TestClientsOfABusyServerSpreadTheirSearchesForItsSuccessor"}, []edit{
+		{"../client/router.go", "spread >= minPollSpread", "spread < 0"},
+	}},
+	{"P5", "A refused dial marks a write as a retry", testID{"client", "TestRefusedDialDoesNotMarkAPinnedAppendAsARetry"}, []edit{
+		{"../client/errors.go", "if isDialFailure(err) || platform.IsCertificateError(err) {", "if platform.IsCertificateError(err) {"},
+	}},
+	{"P5", "A client polls late whatever the failure timeout", testID{"client", "TestClientFindsTheNextEpochWithinAShortFailureTimeout"}, []edit{
+		{"../client/exchange.go", "o.client.topology.clusterMap.Load().FailureTimeout()", "cluster.DefaultFailureTimeout"},
+	}},
+	{"P5", "An adoption waits until an idle disk counts as hung", testID{"internal/storage", "TestProjectionsAndMapsDoNotWaitUntilAnIdleDiskCountsAsHung"}, []edit{
+		{"storage/metadata/metadata.go", "logDisks, name, data, furtherCopyTimeout)", "logDisks, name, data, platform.NoTimeout)"},
+	}},
+	{"P5", "A starting server skips a hung registry node too late", testID{"internal/registry/etcdregistry", "TestStartingClientPassesAHungMinorityWithinTheBudget"}, []edit{
+		{"registry/etcdregistry/hedge.go", "connectInterval = 2400 * time.Millisecond", "connectInterval = 3 * time.Second"},
+		{"registry/etcdregistry/hedge.go", "timer.Reset(min(hedgeDelay, c.computeConnectDelay()))\n\t\t\t\tcontinue", "continue"},
+	}},
+})
