@@ -87,6 +87,7 @@ func (f *failover) run() error {
 			return errRerouted
 		}
 		if !f.isRefused(now) {
+			wakeTime = earlierTime(wakeTime, f.leaveIfLate(now))
 			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
 		} else if !f.activateNext(now) && f.isEveryChainFull() {
 			return f.candidates[f.active].err
@@ -144,7 +145,7 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 		suspected.since = f.router.findAvoidanceStart(c.chain, now)
 	}
 	if suspected.isZero() {
-		return f.leaveIfLate(now)
+		return now.Add(maxWait)
 	}
 	var watcher platform.Signal
 	if isSearching {

@@ -4,6 +4,7 @@ package client
 // See journal/slow-members.md.
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -26,7 +27,7 @@ const (
 	maxResendLatency = 500 * time.Millisecond
 )
 
-// leaveIfLate moves an attempt that no suspicion explains to a much faster chain. It returns the time by which it must be called again.
+// leaveIfLate moves an attempt to a much faster chain. It returns the time by which it must be called again.
 func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
 	if !c.isInFlight() {
@@ -38,7 +39,7 @@ func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
 	}
 	rank := -1
 	if f.sizeBytes >= placement.LargeBlobBytes || f.router.isHeadLate(c.chain, c.call, now, f.operation.signal) {
-		rank = f.router.findFasterChain(f.ranking, f.sizeBytes, age/lateAgeMultiple, now, f.operation.signal, f.isExcluded)
+		rank = f.findFasterChain(age/lateAgeMultiple, now)
 	}
 	if rank < 0 || !f.router.avoidChain(c.chain, causeLatency, now) {
 		return now.Add(age / 4)
@@ -70,27 +71,28 @@ func (s *probeState) predictsLatency(address string, now time.Time) bool {
 }
 
 // findFasterChain returns the index in ranking of the first usable chain, if that would answer within maxLatency.
-// Otherwise it returns -1. watcher is notified when a probe ends that may change the result.
-func (r *router) findFasterChain(ranking []uint32, sizeBytes int, maxLatency time.Duration, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int) {
+// Otherwise it returns -1. The operation is notified when a probe ends that may change the result.
+func (f *failover) findFasterChain(maxLatency time.Duration, now time.Time) (index int) {
+	r := f.router
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, id := range ranking {
+	for index, id := range f.ranking {
 		chain := r.topology.findChain(id)
-		if isExcluded(index) || r.describeChain(chain, now).IsImpaired {
+		if f.isExcluded(index) || r.describeChain(chain, now).IsImpaired {
 			continue
 		}
-		if sizeBytes >= placement.LargeBlobBytes {
-			// Only receipts show what this client's own link does to a large blob.
-			if latency := chain.largeWindow.predictLatency(sizeBytes, now); latency > 0 && latency <= min(maxLatency, maxResendLatency) {
-				return index
+		if f.sizeBytes >= placement.LargeBlobBytes {
+			// Only receipts show what this client's own link does to a large blob. Those of the active chain precede its delay.
+			latency := cmp.Or(chain.largeWindow.predictLatency(f.sizeBytes, now), f.candidates[f.active].window.predictLatency(f.sizeBytes, now))
+			if latency == 0 || latency > min(maxLatency, maxResendLatency) {
+				continue
 			}
-			continue
 		}
 		state, address := &chain.load.probes[roleHead], r.topology.locateServer(chain, roleHead)
 		switch {
 		case !state.predictsLatency(address, now):
 			r.probeServer(chain, roleHead, address)
-			state.addWatcher(watcher)
+			state.addWatcher(f.operation.signal)
 			return -1
 		case !state.acceptsWrites():
 		case state.measureDelay() > maxLatency:

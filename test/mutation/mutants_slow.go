@@ -35,13 +35,13 @@ var _ = registerMutants([]mutant{
 		{"server/membership/slow.go", "max(2*t.backoff,", "max(t.backoff,"},
 	}},
 	{"P5", "An append waits for a slow chain", testID{"client", "TestAppendsLeaveAChainThatAnswersFarLaterThanAnother"}, []edit{
-		{"../client/failover.go", "return f.leaveIfLate(now)", "return now.Add(maxWait)"},
+		{"../client/failover.go", "wakeTime = earlierTime(wakeTime, f.leaveIfLate(now))", ""},
 	}},
 	{"P5", "A late append moves to a chain that is as slow", testID{"client", "TestAppendsStayWhileEveryChainIsSlow"}, []edit{
 		{"../client/slowchain.go", "case state.measureDelay() > maxLatency:", "case false:"},
 	}},
 	{"P5", "A large append waits for a slow chain", testID{"client", "TestConcurrentLargeAppendsLeaveASlowChain"}, []edit{
-		{"../client/slowchain.go", "latency > 0 &&", "latency < 0 &&"},
+		{"../client/slowchain.go", "latency == 0 ||", "latency >= 0 ||"},
 	}},
 	{"P5", "All clients connect to the next head at once", testID{"client", "TestClientsOfABusyServerSpreadTheirSearchesForItsSuccessor"}, []edit{
 		{"../client/router.go", "spread >= minPollSpread", "spread < 0"},
