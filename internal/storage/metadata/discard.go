@@ -20,7 +20,7 @@ func (f *Files) DiscardProjections(fromNumber uint64) error {
 		return fmt.Errorf("discard projections from epoch %d: copies are still being written to archive disks", fromNumber)
 	}
 	for _, d := range f.disks.ListUsable() {
-		if f.writingDisks.contains(d.ID) {
+		if f.lateWrites.contains(d.ID) {
 			return fmt.Errorf("discard projections from epoch %d: a copy is still being written to disk %s", fromNumber, d.ID)
 		}
 		if err := discardProjectionFiles(d, fromNumber); err != nil {

@@ -40,8 +40,8 @@ type Files struct {
 	disks         *disk.Set
 	backlog       archiveBacklog
 	pendingWrites pendingWrites
-	// writingDisks counts by disk ID. A log disk whose write outlasts its call gets no other, which could overtake it.
-	writingDisks pendingWrites
+	// lateWrites counts, by disk ID, the writes that have outlasted their call. Such a log disk gets no other, which could overtake them.
+	lateWrites pendingWrites
 	// lock serializes access to the files, and changes of nextProjection.
 	lock platform.Lock
 	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
@@ -53,7 +53,7 @@ type Files struct {
 
 // NewFiles does no I/O.
 func NewFiles(runtime platform.Runtime, tasks *task.Group, disks *disk.Set) *Files {
-	return &Files{runtime: runtime, tasks: tasks, disks: disks, pendingWrites: pendingWrites{counts: map[string]int{}}, writingDisks: pendingWrites{counts: map[string]int{}}}
+	return &Files{runtime: runtime, tasks: tasks, disks: disks, pendingWrites: pendingWrites{counts: map[string]int{}}, lateWrites: pendingWrites{counts: map[string]int{}}}
 }
 
 // writeCopies writes the file called name to disks until the holders, which have it
@@ -67,7 +67,7 @@ func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) erro
 		case slices.Contains(holders, d):
 		case d.IsArchive:
 			archiveDisks = append(archiveDisks, d)
-		case !f.writingDisks.contains(d.ID):
+		case !f.lateWrites.contains(d.ID):
 			logDisks = append(logDisks, d)
 		}
 	}
@@ -91,12 +91,10 @@ func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) erro
 func (f *Files) addCopies(copyCount int, candidates []*disk.Disk, name string, data []byte, timeout time.Duration) (int, error) {
 	err := disk.ErrNoDisk
 	for copyCount < targetCopyCount && len(candidates) > 0 {
-		group, finishes := candidates[:min(targetCopyCount-copyCount, len(candidates))], map[*disk.Disk]func(){}
-		for _, d := range group {
-			finishes[d] = f.writingDisks.add(d.ID)
-		}
+		group := candidates[:min(targetCopyCount-copyCount, len(candidates))]
+		writes := make([]diskWrite, len(group))
 		results := f.disks.RunOnPromptDisks(group, func(d *disk.Disk) error {
-			defer finishes[d]()
+			defer writes[slices.Index(group, d)].end()
 			return d.WriteWithAllReserves(func() error {
 				if err := d.MakeDirectory(filepath.Dir(name)); err != nil {
 					return err
@@ -104,7 +102,8 @@ func (f *Files) addCopies(copyCount int, candidates []*disk.Disk, name string, d
 				return filesystem.WriteFileAtomically(d.FileSystem, filepath.Join(d.Path, name), data)
 			})
 		}, timeout, copyCount > 0)
-		for _, result := range results {
+		for index, result := range results {
+			writes[index].registerIfRunning(&f.lateWrites, group[index].ID)
 			if result == nil {
 				copyCount++
 			}
@@ -116,6 +115,31 @@ func (f *Files) addCopies(copyCount int, candidates []*disk.Disk, name string, d
 		return copyCount, nil
 	}
 	return 0, err
+}
+
+// diskWrite is the write of one copy. It is safe for concurrent use.
+type diskWrite struct {
+	mutex      sync.Mutex
+	hasEnded   bool
+	unregister func()
+}
+
+// registerIfRunning counts w in writes under diskID until it ends.
+func (w *diskWrite) registerIfRunning(writes *pendingWrites, diskID string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.hasEnded {
+		w.unregister = writes.add(diskID)
+	}
+}
+
+func (w *diskWrite) end() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.hasEnded = true
+	if w.unregister != nil {
+		w.unregister()
+	}
 }
 
 func formatProjectionPath(number uint64) string {
