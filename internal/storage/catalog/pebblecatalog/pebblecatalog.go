@@ -31,6 +31,8 @@ const (
 	memTableBytes = 8 << 20
 	// maxUnflushedBytes replaces Pebble's write stall, which no error ends.
 	maxUnflushedBytes = 2 * memTableBytes
+	// A flush has rows of every active file, so its compaction rewrites all of the next level. See journal/catalog-cost.md.
+	maxBaseLevelBytes = 4 << 20
 	// maxOpenFiles and the store's file cache fit in the descriptors that a server reserves.
 	maxOpenFiles = 320
 	// indexBlockBytes gives most tables a single index block, which one seek loads.
@@ -142,7 +144,7 @@ func (c *database) openInstance(filter *errorFilter) (err error) {
 		CacheSize: int64(resources.ReadLimits().ScaleServerBytes(cacheBytes, minCacheBytes)), MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
 		MemTableStopWritesThreshold: math.MaxInt16, L0StopWritesThreshold: math.MaxInt32,
 		// Reads seek once in each level-0 sublevel.
-		L0CompactionThreshold: 2, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 2, LBaseMaxBytes: maxBaseLevelBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(information pebble.DataCorruptionInfo) { c.onFailure(information.Details) },
