@@ -15,6 +15,8 @@ import (
 const (
 	readAttemptCount = 5
 	RetryDelay       = 250 * time.Millisecond
+	// Each sync costs a compaction, whatever its size.
+	minSyncInterval = 2 * time.Second
 )
 
 // Handle is an open catalog. A failed one is never used again.
@@ -38,6 +40,8 @@ type Handle struct {
 	isIntact bool
 	// isSuspect is true while a failed read is repeated.
 	isSuspect bool
+	// isSyncLimited is true for minSyncInterval after a sync of SyncSoon. isSyncDue requests another one then.
+	isSyncLimited, isSyncDue bool
 }
 
 func (h *Handle) isReady() bool { return h != nil && h.isComplete && !h.isFailed }
@@ -76,6 +80,39 @@ func (h *Handle) Insert(rows iter.Seq2[[]byte, []byte]) error {
 // Sync is that of Catalog. An error can fail h.
 func (h *Handle) Sync() error {
 	return h.checkError(filesystem.RunDetached(h.disk.Queue, h.catalog.Sync))
+}
+
+// SyncSoon is Sync at most once in minSyncInterval. The calls in between return at once, and share a sync at its end.
+func (h *Handle) SyncSoon() error {
+	var wasLimited bool
+	h.manager.withMutex(func() {
+		wasLimited = h.isSyncLimited
+		h.isSyncLimited, h.isSyncDue = true, wasLimited
+	})
+	if wasLimited {
+		return nil
+	}
+	defer h.manager.config.Tasks.Start(h.runDueSyncs)
+	return h.Sync()
+}
+
+// runDueSyncs returns after an interval without a call of SyncSoon, or once h has failed.
+func (h *Handle) runDueSyncs() {
+	m := h.manager
+	for isDue := true; isDue && m.config.Tasks.Sleep(minSyncInterval); {
+		m.withMutex(func() {
+			isDue = h.isSyncDue && !h.isFailed
+			h.isSyncLimited, h.isSyncDue = isDue, false
+			if isDue {
+				h.userCount++
+			}
+		})
+		if isDue {
+			err := h.Sync()
+			m.withMutex(func() { h.isSyncDue = h.isSyncDue || err != nil })
+			h.Release()
+		}
+	}
 }
 
 // Suspect repeats a failed read in the background, and fails h if the error lasts.

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/packfile"
@@ -112,7 +113,11 @@ func (t *Table) checkStamp(view View, end uint64, stamp stampDigest, onScan func
 	}
 	t.withMutex(func() { e.stamp, e.stampState = stamp, stampRecorded })
 	// A full catalog must not keep the server from counting as a copy. Without the row, the next start repeats the scan.
-	_ = t.insertIntoCatalog(e, nil, !isAssumed)
+	syncCatalog := (*catalog.Handle).Sync
+	if isAssumed {
+		syncCatalog = skipSync
+	}
+	_ = t.insertIntoCatalog(e, nil, syncCatalog)
 	return nil
 }
 

@@ -115,9 +115,15 @@ func (t *Table) maintainExtent(e *Extent) error {
 		t.setIndexLost(e, e.needsRestoredIndex && encoded == nil)
 		isDamaged = len(e.damaged) > 0
 	})
-	// Recovery adopts an index file that the catalog lacks, so the rows of a new segment can wait for the sync of the next pack.
-	isSyncDeferred := view.Builder != nil && !isDamaged && view.Segment.Disk.IsBusyLogDisk()
-	return t.insertIntoCatalog(e, encoded, !isSyncDeferred)
+	// Recovery adopts an index file that the catalog lacks, so the rows of a new segment can wait for a later sync.
+	switch {
+	case view.Builder == nil || isDamaged:
+		return t.Publish(e, encoded)
+	case view.Segment.Disk.IsBusyLogDisk():
+		return t.insertIntoCatalog(e, encoded, skipSync) // The next pack has one.
+	default:
+		return t.insertIntoCatalog(e, encoded, (*catalog.Handle).SyncSoon)
+	}
 }
 
 // WriteIndex durably stores encoded as the index file of the range r of g.
@@ -227,10 +233,12 @@ func (t *Table) listUnindexed() []*Extent {
 // Publish durably inserts the row of e, which is locked, and the rows of its
 // index file if that is given, and then frees its index in RAM.
 func (t *Table) Publish(e *Extent, encodedIndex []byte) error {
-	return t.insertIntoCatalog(e, encodedIndex, true)
+	return t.insertIntoCatalog(e, encodedIndex, (*catalog.Handle).Sync)
 }
 
-func (t *Table) insertIntoCatalog(e *Extent, encodedIndex []byte, needsSync bool) error {
+func skipSync(*catalog.Handle) error { return nil }
+
+func (t *Table) insertIntoCatalog(e *Extent, encodedIndex []byte, syncCatalog func(*catalog.Handle) error) error {
 	var summary *index.Summary
 	handle, err := t.config.Catalog.Acquire()
 	if err != nil {
@@ -267,10 +275,10 @@ func (t *Table) insertIntoCatalog(e *Extent, encodedIndex []byte, needsSync bool
 		t.builders = slices.DeleteFunc(slices.Clone(t.builders), func(builder *index.Builder) bool { return builder == e.builder })
 		e.builder = nil
 	})
-	if err != nil || !needsSync {
+	if err != nil {
 		return err
 	}
-	return handle.Sync()
+	return syncCatalog(handle)
 }
 
 // BeginLookup returns the indexes in RAM, the catalog and a value for HasReplacedExtents. An index leaves RAM only
