@@ -22,7 +22,7 @@ func readCPUTime(clock int32) time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// BenchmarkLiveLog writes batches of about 1 MiB to TMPDIR at up to 2.1 GB/s, so -benchtime 8000x is 8 GiB. It reports the CPU
+// BenchmarkLiveLog writes batches of about 1 MiB to TMPDIR at up to 2.1 GB/s, so -benchtime 8200x is 8 packs. It reports the CPU
 // time per blob of the writing thread, and of the whole process. Neither includes building the batches.
 func BenchmarkLiveLog(b *testing.B) {
 	const meanMixedBytes = 13400
@@ -68,8 +68,11 @@ func measureLiveLog(b *testing.B, w *workload, hasArchive bool) {
 		bytes.Release()
 		committedBytes.Store(w.length)
 	}
+	for hasArchive && w.length-store.Health().ArchivedBytes >= config.PackBytes {
+		time.Sleep(10 * time.Millisecond)
+	}
 	b.SetBytes(batchBytes)
 	b.ReportMetric(float64(writeTime)/float64(w.blobCount), "writer-ns/blob")
 	b.ReportMetric(float64(readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-processStart-buildTime)/float64(w.blobCount), "process-ns/blob")
-	b.ReportMetric(float64(store.Health().ArchivedBytes)/float64(w.length), "archived-share")
+	b.ReportMetric(time.Since(start).Seconds(), "s-until-archived")
 }

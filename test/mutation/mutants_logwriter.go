@@ -16,6 +16,12 @@ var _ = registerMutants([]mutant{
 	{"R1", "A detached write is not synced", testID{"internal/base/filesystem", "TestDetachedWriteAndSyncIsOneCallWithoutACopy"}, []edit{
 		{"base/filesystem/detached.go", "WriteAndSync(f.file, stable, offset)", "f.file.WriteBuffers(stable, offset)"},
 	}},
+	{"P2", "A later segment hides a request that it has not acknowledged", testID{"internal/storage", "TestCatalogOmitsOnlyTheRequestsThatALaterSegmentAcknowledges"}, []edit{
+		{"storage/index/acknowledge.go", "max(writer.acknowledged, sequences[position])", "sequences[position] + 1<<40"},
+	}},
+	{"R18", "A deferred sync of the catalog never happens", testID{"internal/storage", "TestSegmentsThatCloseTogetherShareASyncOfTheCatalog"}, []edit{
+		{"storage/catalog/handle.go", "h.isSyncDue = true, wasLimited", "h.isSyncDue = true, false"},
+	}},
 	{"R15", "An allocated spare file has no footer", testID{"internal/storage", "TestAllocatedZerosAreOverwrittenAndTrimmed"}, []edit{
 		{"storage/segment/spare.go", "return filesystem.WriteAndSync(file, [][]byte{trailer.Bytes}, capacityBytes)", "return file.Sync()"},
 	}},

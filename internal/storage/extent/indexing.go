@@ -25,6 +25,12 @@ const (
 	maxBacklogRecords      = 6 * logwriter.MaxSegmentRecords
 	backlogDelay           = 50 * time.Millisecond
 	backgroundBacklogDelay = time.Second
+	// A segment has a catalog row for each writer's last request, unless that was acknowledged. One with
+	// manyWritersCount writers waits acknowledgmentDelay for the acknowledgments in later segments. See journal/catalog-cost.md.
+	manyWritersCount    = 1024
+	acknowledgmentDelay = 250 * time.Millisecond
+	// The latest maxAcknowledgingCount indexes in RAM cover that delay at 4 GB/s.
+	maxAcknowledgingCount = 4
 )
 
 // WaitForIndexing slows a caller that adds records faster than they are indexed.
@@ -56,7 +62,11 @@ func (t *Table) scheduleMaintenance(e *Extent) {
 	if hasTask {
 		return
 	}
+	builder := e.builder
 	t.config.Tasks.Start(func() {
+		if builder != nil && builder.CountWriters() >= manyWritersCount {
+			t.config.Tasks.Sleep(acknowledgmentDelay)
+		}
 		for t.takeMaintenanceRequest(e) {
 			t.config.Tasks.RetryUntilStopped("indexing failed", func() error { return t.maintainExtent(e) })
 		}
@@ -81,11 +91,13 @@ func (t *Table) maintainExtent(e *Extent) error {
 	}
 	defer t.Unlock(e)
 	var isIndexSuspect, isUsable bool
+	var latestBuilders []*index.Builder
 	t.withMutex(func() {
 		t.changed.WaitUntil(t.config.Runtime, t.mutex, indexingTimeout, func() bool { return t.indexingCount < maxIndexingCount })
 		t.indexingCount++
 		isIndexSuspect = e.isIndexSuspect && !e.isPack
 		isUsable = e.segment.Disk.IsUsable()
+		latestBuilders = t.builders[max(0, len(t.builders)-maxAcknowledgingCount):]
 	})
 	defer t.update(func() { t.indexingCount-- })
 
@@ -96,6 +108,9 @@ func (t *Table) maintainExtent(e *Extent) error {
 	case view.Builder != nil:
 		if err := t.Trim(view.Segment); err != nil {
 			return err
+		}
+		if e.builder.CountWriters() >= manyWritersCount {
+			e.builder.CopyAcknowledgments(latestBuilders)
 		}
 		encoded = e.builder.Encode()
 	case isIndexSuspect && isUsable:

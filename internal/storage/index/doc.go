@@ -1,5 +1,6 @@
 // Package index builds, encodes and queries the index of an extent, which is a contiguous
-// log range [FROM, TO). It does no I/O of its own. An index depends only on the log's bytes.
+// log range [FROM, TO). It does no I/O of its own. An index depends only on the log's bytes,
+// except that a segment's first index file may omit the rows of requests that later batches have acknowledged.
 //
 // The unit of an index is the run: up to 128 offset-contiguous appends of one file, or one
 // record of any other kind. Visible runs of a file therefore never overlap, and the
@@ -28,7 +29,7 @@
 //	         a run of chunks, a reservation, an object
 //	3        key digest (16), run ID: a run that has this idempotency key
 //	4        writer (16), sequence (8, big-endian), run ID: a run that has this request,
-//	         unless the same extent shows that its writer has acknowledged it
+//	         unless its writer is known to have acknowledged it
 //	5        epoch number and checksum (16), FROM (8, big-endian): an extent's disk, segment,
 //	         end, watermark and damaged ranges, written by package storage
 //

@@ -49,7 +49,7 @@ func (s *Summary) Rows() iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// Encode returns the index file, whose bytes depend only on the batches. No call of
+// Encode returns the index file, whose bytes depend only on the batches and on CopyAcknowledgments. No call of
 // Add, Enqueue or Encode may run concurrently, but lookups may.
 func (b *Builder) Encode() []byte {
 	b.IndexQueued()
