@@ -14,7 +14,7 @@ var _ = registerMutants([]mutant{
 		{"base/filesystem/detached.go", "\tif !isClaimed.Swap(true) {\n\t\trelease()", "\tif true {\n\t\trelease()"},
 	}},
 	{"R1", "A detached write is not synced", testID{"internal/base/filesystem", "TestDetachedWriteAndSyncIsOneCallWithoutACopy"}, []edit{
-		{"base/filesystem/detached.go", "WriteAndSync(f.file, stable, offset)", "f.file.WriteBuffers(stable, offset)"},
+		{"base/filesystem/durable.go", "return WriteAndSync(file, stable, offset)", "return file.WriteBuffers(stable, offset)"},
 	}},
 	{"P2", "A later segment hides a request that it has not acknowledged", testID{"internal/storage", "TestCatalogOmitsOnlyTheRequestsThatALaterSegmentAcknowledges"}, []edit{
 		{"storage/index/acknowledge.go", "max(writer.acknowledged, sequences[position])", "sequences[position] + 1<<40"},

@@ -128,16 +128,12 @@ func ReadDetached(detacher Detacher, destination []byte, read func(private []byt
 }
 
 func (f *detachedFile) WriteBuffers(buffers [][]byte, offset int64) error {
-	return f.runWrite(buffers, nil, func(stable [][]byte) error { return f.file.WriteBuffers(stable, offset) })
-}
-
-func (f *detachedFile) writeAndSync(buffers [][]byte, storage []*buffer.Buffer, offset int64) error {
-	return f.runWrite(buffers, storage, func(stable [][]byte) error { return WriteAndSync(f.file, stable, offset) })
+	return f.runWrite(buffers, nil, func(file File, stable [][]byte) error { return file.WriteBuffers(stable, offset) })
 }
 
 // runWrite calls write through the detacher, with the content of buffers in memory that nobody
 // reuses before write returns. That is a copy, unless storage has the buffer of each of them.
-func (f *detachedFile) runWrite(buffers [][]byte, storage []*buffer.Buffer, write func(stable [][]byte) error) error {
+func (f *detachedFile) runWrite(buffers [][]byte, storage []*buffer.Buffer, write func(file File, stable [][]byte) error) error {
 	if storage == nil {
 		private := joinBuffers(buffers)
 		defer private.Release()
@@ -157,7 +153,7 @@ func (f *detachedFile) runWrite(buffers [][]byte, storage []*buffer.Buffer, writ
 	var err error
 	refusal := f.detacher.RunCall(func() {
 		if !isClaimed.Swap(true) {
-			err = write(stable)
+			err = write(f.file, stable)
 		}
 	}, release)
 	if refusal == nil {

@@ -10,8 +10,17 @@ type syncingWriter interface {
 
 // detachedWriter is a File of Detach.
 type detachedWriter interface {
-	// writeAndSync is WriteSharedAndSync in one call of the Detacher.
-	writeAndSync(buffers [][]byte, storage []*buffer.Buffer, offset int64) error
+	// runWrite calls write through the Detacher. WriteSharedAndSync describes storage.
+	runWrite(buffers [][]byte, storage []*buffer.Buffer, write func(file File, stable [][]byte) error) error
+}
+
+// WriteShared is File.WriteBuffers that saves a detached file its copy. data must not change until its last reference is released.
+func WriteShared(file File, data *buffer.Buffer, offset int64) error {
+	write := func(file File, stable [][]byte) error { return file.WriteBuffers(stable, offset) }
+	if detached, isDetached := file.(detachedWriter); isDetached {
+		return detached.runWrite([][]byte{data.Bytes}, []*buffer.Buffer{data}, write)
+	}
+	return write(file, [][]byte{data.Bytes})
 }
 
 // WriteAndSync is File.WriteBuffers and File.Sync, for a file that has no other unsynced write.
@@ -23,7 +32,7 @@ func WriteAndSync(file File, buffers [][]byte, offset int64) error {
 // buffer of each of buffers. Those must then not change until their last reference is released.
 func WriteSharedAndSync(file File, buffers [][]byte, storage []*buffer.Buffer, offset int64) error {
 	if detached, isDetached := file.(detachedWriter); isDetached {
-		return detached.writeAndSync(buffers, storage, offset)
+		return detached.runWrite(buffers, storage, func(file File, stable [][]byte) error { return WriteAndSync(file, stable, offset) })
 	}
 	if writer, isSyncing := file.(syncingWriter); isSyncing {
 		if isDone, err := writer.tryWrite(buffers, offset, true); isDone {

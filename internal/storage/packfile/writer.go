@@ -183,7 +183,7 @@ func (w *Writer) writeChunk(chunk *buffer.Buffer, fileOffset uint64) error {
 		write.err = w.Target.Disk.TrackWrite(w.Class, sizeBytes, func() error {
 			write.queued.Release()
 			_ = previous.wait(runtime) // waitForChunk reports it.
-			return w.file.WriteBuffers([][]byte{chunk.Bytes}, int64(fileOffset))
+			return filesystem.WriteShared(w.file, chunk, int64(fileOffset))
 		})
 		chunk.Release()
 		w.OnProgress(sizeBytes)
