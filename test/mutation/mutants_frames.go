@@ -1,0 +1,100 @@
+package main
+
+func nameWriterTest(name string) testID { return testID{"internal/client/streamwriter", name} }
+
+var (
+	assemblyScripts   = testID{"internal/client/assembly", "TestScripts"}
+	spoolCrashes      = nameWriterTest("TestEveryFrameIsStoredOnceAfterACrashAtEachStep")
+	restartedStreams  = testID{"internal/testing/simulation", "TestStreamsWithFrequentRestarts"}
+	resumedAssemblers = testID{"internal/client/assembly", "TestResumedReadersReturnEachFrameOnce"}
+)
+
+var _ = registerMutants([]mutant{
+	{"R29", "A frame is acknowledged before an earlier part has a receipt", nameWriterTest("TestStalledPartHoldsAcknowledgmentsButNotTheWindow"), []edit{
+		{"client/streamwriter/ledger.go", " && l.parts[l.receiptCount].hasReceipt()", ""},
+	}},
+	{"R29", "A receipt after a failure is acknowledged", nameWriterTest("TestNothingIsAcknowledgedAfterAFailure"), []edit{
+		{"client/streamwriter/writer.go", "if w.err == nil {\n\t\tw.ledger.recordReceipt", "if err == nil {\n\t\tw.ledger.recordReceipt"},
+		{"client/streamwriter/writer.go", "w.err == nil || w.ledger.receiptCount > 0", "w.err == nil || w.ledger.receiptCount > 0 || w.inFlightCount > 0"},
+		{"client/streamwriter/writer.go", "signal.Wait(w.ctx, platform.NoTimeout)", "signal.Wait(context.Background(), platform.NoTimeout)"},
+	}},
+	{"R29", "A stream continues after an incomplete frame", nameWriterTest("TestIncompleteFrameEndsTheStream"), []edit{
+		{"client/streamwriter/writer.go", "piece.payload.Release()\n\t\t\treturn w.finish(err)", "return err"},
+	}},
+	{"R29", "A stream fails at the client's timeout", testID{"client", "TestStreamOutlastsAnOutageUnlessItHasATimeout"}, []edit{
+		{"../client/streamwriter.go", "limit > 0 && now.Sub(start) >= limit", "now.Sub(start) >= limit"},
+	}},
+	{"R29", "The window is not enforced", nameWriterTest("TestWindowBoundsThePartsInFlight"), []edit{
+		{"client/streamwriter/writer.go", "w.inputBytes+w.sendBytes+sizeBytes <=", "w.inputBytes+sizeBytes <="},
+	}},
+	{"R30", "A piece of a frame is returned", assemblyScripts, []edit{
+		{"client/assembly/assembler.go", "for w.missing == w.next || w.waiting[w.missing-1].layout.Continues {", "for w.missing == w.next {"},
+	}},
+	{"R30", "Two contents of one number pass as copies", assemblyScripts, []edit{
+		{"client/assembly/assembler.go", "if actual != expected {", "if false && actual != expected {"},
+	}},
+	{"R30", "A time range selects a frame by its last part", testID{"client", "TestTimeRangeSelectsWholeFramesAndThePositionKeepsTheOthers"}, []edit{
+		{"../client/catoutput.go", "o.isSelected(&group.Parts[0])", "o.isSelected(&group.Parts[len(group.Parts)-1])"},
+	}},
+	{"R30", "A failed read leaves pieces of a frame", testID{"client", "TestFailedReadReturnsNoPieceOfASplitFrame"}, []edit{
+		{"../client/catoutput.go", "return o.settings.splitsFrames &&", "return false &&"},
+	}},
+	{"R30", "A signal ends cat inside a frame", testID{"test/cli", "TestStreams"}, []edit{
+		{"cli/cat.go", "if !isSplit.Load() {", "if true {"},
+	}},
+	{"R30", "A position takes a part for processed after its first frame", resumedAssemblers, []edit{
+		{"client/assembly/progress.go", "if !frames.Contains(rangeset.Range{End: frameCount}) {", "if false {"},
+	}},
+	{"R30", "A position covers the copy of an unprocessed part", resumedAssemblers, []edit{
+		{"client/assembly/progress.go", "if p.writers[r.Request.Writer].hasPart(r.Request.Sequence) {", "if true {"},
+		{"client/assembly/assembler.go", "a.copies = append(a.copies, r)", "a.copies = append(a.copies, r)\n\t\tif first := w.waiting[sequence]; first != nil {\n\t\t\ta.copies = append(a.copies, first.Record)\n\t\t}"},
+	}},
+	{"R30", "A resumed follower repeats the frames of a shared part", restartedStreams, []edit{
+		{"../client/catoutput.go", "return len(group.Processed) == 0 ||", "return true ||"},
+	}},
+	{"R31", "A gap below the receipt count ends the read", testID{"client", "TestCatReportsAMissingPartThatHadAReceipt"}, []edit{
+		{"client/assembly/assembler.go", "w.receiptCount = max(w.receiptCount, layout.ReceiptCount)", ""},
+	}},
+	{"R31", "A loss is reported without another look", assemblyScripts, []edit{
+		{"client/assembly/assembler.go", "w.suspicionCount >= lossScanCount", "w.suspicionCount >= 1"},
+	}},
+	{"R31", "The lost end of a predecessor ends the read", assemblyScripts, []edit{
+		{"client/assembly/assembler.go", "predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)", ""},
+	}},
+	{"R31", "A part states receipts that have not arrived", nameWriterTest("TestFramesOfAnySizeAreAcknowledgedInOrder"), []edit{
+		{"client/streamwriter/ledger.go", "= l.parts[l.receiptCount].Request.Sequence - 1", "= l.parts[l.sentCount].Request.Sequence - 1"},
+	}},
+	{"R31", "Waived absence ends a read at a gap", testID{"client", "TestWaivedAbsenceEndsNoReadAtAGap"}, []edit{
+		{"../client/catreader.go", "r.hasWaivedLoss.Store(true)", ""},
+	}},
+	{"R32", "A frame is sent before it is synced", spoolCrashes, []edit{
+		{"client/streamwriter/spooling.go", "if needsSync {", "if false && needsSync {"},
+	}},
+	{"R32", "A frame is deleted before its acknowledgment", restartedStreams, []edit{
+		{"client/spool/spool.go", "s.segments[1].start.NextFrame <= acknowledgedCount", "s.segments[0].start.NextFrame < acknowledgedCount"},
+	}},
+	{"R32", "A killed writer's frames are resent without a sync", spoolCrashes, []edit{
+		{"client/spool/recover.go", "return r.file.Sync()", "return nil"},
+	}},
+	{"R32", "Frames of a failed sync are taken from the page cache", spoolCrashes, []edit{
+		{"client/spool/recover.go", "offset := max(r.syncedBytes, 0); offset < r.frameBytes;", "offset := r.frameBytes; offset < r.frameBytes;"},
+	}},
+	{"R32", "Damage to synced frames passes for a torn write", nameWriterTest("TestDamagedSpoolIsReported"), []edit{
+		{"client/spool/recover.go", "if r.hasLaterSync(data, offset) {", "if false && r.hasLaterSync(data, offset) {"},
+	}},
+	{"R32", "A restarted writer keeps its ID", nameWriterTest("TestClonedSpoolReusesNoNumber"), []edit{
+		{"client/spool/spool.go", "s.end = s.end.startWriter(config.Writer)", "if len(s.segments) == 0 {\n\t\ts.end = s.end.startWriter(config.Writer)\n\t}"},
+	}},
+	{"R32", "A first part is sent before its predecessor has receipts", spoolCrashes, []edit{
+		{"client/streamwriter/ledger.go", "next.Request.Sequence == 1 &&", "false &&"},
+	}},
+	{"R32", "A reader returns a writer before its predecessor", assemblyScripts, []edit{
+		{"client/assembly/assembler.go", "return predecessor.Sequence == 0 ||", "return true ||"},
+	}},
+	{"R32", "A spool serves another prefix", nameWriterTest("TestSpoolIsLockedAndBound"), []edit{
+		{"client/spool/recover.go", " || header.prefix != s.config.Prefix", ""},
+	}},
+	{"R32", "A spool grows beyond its limit", nameWriterTest("TestFullSpoolBlocksAndDropsNothing"), []edit{
+		{"client/streamwriter/spooling.go", "return s.usedBytes+requiredBytes <= config.LimitBytes", "return true"},
+	}},
+})
