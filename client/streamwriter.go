@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/client/spool"
 	"github.com/rivenmoor/chainstore/internal/client/streamwriter"
@@ -206,7 +205,6 @@ type partSender struct {
 // sendPart implements streamwriter.Config.Send. Each operation is that of a plain append.
 func (s *partSender) sendPart(ctx context.Context, write record.Record, payload *buffer.Buffer, isResent bool) (protocol.Receipt, error) {
 	c := s.client
-	write.Checksum = checksum.Compute(payload.Bytes)
 	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: write}, payload: payload, wasAmbiguous: isResent}
 	limit := s.config.OutageTimeout
 	for start := c.runtime.Now(); ; {

@@ -42,9 +42,9 @@ type Config struct {
 type Entry struct {
 	Request record.RequestID
 	record.Part
-	Length uint64
+	Length   uint64
+	Checksum checksum.Sum
 	// Append sets the other fields.
-	Checksum      checksum.Sum
 	segmentNumber uint64
 	payloadOffset int64
 }
@@ -100,7 +100,6 @@ func (s *Spool) Append(entry *Entry, payload []byte) error {
 			return err
 		}
 	}
-	entry.Checksum = checksum.Compute(payload)
 	entry.segmentNumber = s.segments[len(s.segments)-1].number
 	header := partHeader{s.syncedBytes, entry.Length, entry.Checksum, entry.Append(nil, entry.Request.Sequence)}
 	encoded := header.encode(computeSeed(entry.Request.Writer, entry.segmentNumber, s.sizeBytes))

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/filelock"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/client/spool"
@@ -44,7 +45,8 @@ type storedPart struct {
 }
 
 func appendPart(s *spool.Spool, part storedPart) error {
-	return s.Append(&spool.Entry{Request: part.request, Part: part.layout, Length: uint64(len(part.payload))}, []byte(part.payload))
+	payload := []byte(part.payload)
+	return s.Append(&spool.Entry{Request: part.request, Part: part.layout, Length: uint64(len(payload)), Checksum: checksum.Compute(payload)}, payload)
 }
 
 func readParts(s *spool.Spool, entries []spool.Entry) (parts []storedPart, err error) {

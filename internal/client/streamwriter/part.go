@@ -31,6 +31,8 @@ type part struct {
 	spool.Entry
 	// payload is nil while it is only in the spool, and after the receipt.
 	payload *buffer.Buffer
+	// hasChecksum is true once Checksum is set.
+	hasChecksum bool
 	// isResent is true if an earlier process may have sent the part.
 	isResent bool
 	// receipt has no Copies until it arrives. frameChecksums then has one checksum for each of Frames.
@@ -43,6 +45,12 @@ func (p *part) hasReceipt() bool { return p.receipt.Copies > 0 }
 func (p *part) measureOverhead() int { return partOverheadBytes + checksumBytes*int(p.CountFrames()) }
 
 func measureSpoolBytes(payloadBytes uint64) int64 { return max(int64(payloadBytes), minSpoolBytes) }
+
+func (p *part) completeChecksum() {
+	if !p.hasChecksum {
+		p.Checksum, p.hasChecksum = checksum.Compute(p.payload.Bytes), true
+	}
+}
 
 func (p *part) computeFrameChecksums() {
 	if len(p.Frames) == 0 {

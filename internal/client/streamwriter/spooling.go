@@ -58,7 +58,7 @@ func (w *Writer) openSpool() error {
 	w.next = files.End()
 	w.acknowledgedCount = firstFrame
 	for _, entry := range entries {
-		w.ledger.parts = append(w.ledger.parts, &part{Entry: entry, isResent: true})
+		w.ledger.parts = append(w.ledger.parts, &part{Entry: entry, hasChecksum: true, isResent: true})
 		w.spooling.usedBytes += measureSpoolBytes(entry.Length)
 	}
 	return nil
@@ -188,6 +188,7 @@ func (w *Writer) writeParts(parts []*part, needsSync bool, acknowledgedCount uin
 		return err
 	}
 	for _, p := range parts {
+		p.completeChecksum()
 		if err := files.Append(&p.Entry, p.payload.Bytes); err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ type Config struct {
 	// Spool is nil without one.
 	Spool *SpoolConfig
 	// Send stores a part, and retries until it has a receipt, cannot succeed or ctx ends. It may be called
-	// concurrently. The record lacks the checksum. If isResent, an earlier process may have sent it.
+	// concurrently. If isResent, an earlier process may have sent it.
 	Send func(ctx context.Context, write record.Record, payload *buffer.Buffer, isResent bool) (protocol.Receipt, error)
 	// Acknowledge gets the next frames, which are valid until it returns. An error fails the stream.
 	Acknowledge func([]Acknowledgment) error
@@ -113,8 +113,9 @@ func (w *Writer) NextFrame() uint64 {
 // WriteFrame copies frame into the window, once that has room.
 func (w *Writer) WriteFrame(frame []byte) error {
 	if len(frame) > w.layout.packedFrameBytes {
-		return w.writeLargeFrame(int64(len(frame)), func(piece []byte) error {
-			frame = frame[copy(piece, frame):]
+		return w.writeLargeFrame(int64(len(frame)), func(piece *part) error {
+			piece.copyPayload(w.config.Runtime, frame)
+			frame = frame[len(piece.payload.Bytes):]
 			return nil
 		})
 	}
@@ -153,7 +154,7 @@ func (w *Writer) CopyFrame(r io.Reader, lengthBytes int64) error {
 		return err
 	}
 	if lengthBytes > int64(w.layout.packedFrameBytes) {
-		return w.writeLargeFrame(lengthBytes, fill)
+		return w.writeLargeFrame(lengthBytes, func(piece *part) error { return fill(piece.payload.Bytes) })
 	}
 	frame := buffer.Get(int(lengthBytes))
 	defer frame.Release()
@@ -164,7 +165,7 @@ func (w *Writer) CopyFrame(r io.Reader, lengthBytes int64) error {
 }
 
 // writeLargeFrame calls fill for each piece of a frame, in order.
-func (w *Writer) writeLargeFrame(lengthBytes int64, fill func(piece []byte) error) error {
+func (w *Writer) writeLargeFrame(lengthBytes int64, fill func(piece *part) error) error {
 	if err := w.checkSpoolLimit(lengthBytes); err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func (w *Writer) writeLargeFrame(lengthBytes int64, fill func(piece []byte) erro
 			return err
 		}
 		piece := &part{payload: buffer.Get(pieceBytes)}
-		if err := fill(piece.payload.Bytes); err != nil {
+		if err := fill(piece); err != nil {
 			piece.payload.Release()
 			return w.finish(err)
 		}
@@ -274,9 +275,10 @@ func (w *Writer) sendPart(p *part) {
 	var receipt protocol.Receipt
 	err := w.loadPayload(p)
 	if err == nil {
+		p.completeChecksum()
 		p.computeFrameChecksums()
 		write := record.Record{
-			Kind: record.KindAppend, Name: w.config.Prefix, Length: p.Length, Request: p.Request,
+			Kind: record.KindAppend, Name: w.config.Prefix, Length: p.Length, Checksum: p.Checksum, Request: p.Request,
 			Acknowledged: p.ReceiptCount, Attributes: p.Append(nil, p.Request.Sequence),
 		}
 		receipt, err = w.config.Send(w.ctx, write, p.payload, p.isResent)

@@ -75,7 +75,10 @@ func (c *fakeCluster) sendPart(ctx context.Context, write record.Record, payload
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	write.Offset, write.Checksum = uint64(len(c.content)), checksum.Compute(payload.Bytes)
+	if checksum.Compute(payload.Bytes) != write.Checksum {
+		return protocol.Receipt{}, protocol.ChecksumMismatch
+	}
+	write.Offset = uint64(len(c.content))
 	c.content = append(c.content, payload.Bytes...)
 	c.records = append(c.records, ordering.NewRecord("file", &record.Entry{Record: write}))
 	c.hasReceipt[write.Request] = true
@@ -339,4 +342,19 @@ func TestIncompleteFrameEndsTheStream(t *testing.T) {
 			c.expectFrames([][]byte{{1}})
 		})
 	}
+}
+
+func TestLargeFramesAreCopiedByManyTasks(t *testing.T) {
+	c := newFakeCluster(t)
+	config := c.newConfig()
+	config.WindowBytes = 64 << 20
+	source := make([]byte, 11<<20+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source)
+	frames := [][]byte{source, source[:2<<20+1], source[:3<<20+2]}
+	w := c.openWriter(t.Context(), config)
+	for _, frame := range frames {
+		requireSuccess(t, w.WriteFrame(frame))
+	}
+	requireSuccess(t, w.Close())
+	c.expectFrames(frames)
 }

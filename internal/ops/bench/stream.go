@@ -67,6 +67,8 @@ type frameWriter struct {
 	index  int
 	prefix string
 	stream *client.Stream
+	// pool is nil, or a copy of the generator's that takes the stamps of one frame at a time.
+	pool []byte
 
 	mutex             sync.Mutex
 	frames            []writtenFrame
@@ -117,7 +119,30 @@ func (w *frameWriter) writeFrame(frame writtenFrame) error {
 	number := uint64(w.index)<<frameIndexBits | uint64(len(w.frames))
 	w.frames = append(w.frames, frame)
 	w.mutex.Unlock()
-	return w.stream.CopyFrame(&payloadReader{pool: w.load.payloads.pool, id: number*frameIDFactor + w.load.seed}, int64(frame.sizeBytes))
+	id := number*frameIDFactor + w.load.seed
+	if frame.sizeBytes == largeBlobBytes {
+		return w.writeFromPool(id)
+	}
+	payload, buffers := w.load.payloads.generate(id, frame.sizeBytes)
+	defer buffers.Put(payload)
+	return w.stream.WriteFrame(*payload)
+}
+
+// writeFromPool writes a large frame that is already in memory, as a camera's is. A copy by this task would limit the rate.
+func (w *frameWriter) writeFromPool(id uint64) error {
+	shared := w.load.payloads.pool
+	if w.pool == nil {
+		w.pool = slices.Clone(shared)
+	}
+	start := int(id % poolBytes)
+	for offset := start; offset < start+largeBlobBytes; offset += stampInterval {
+		binary.LittleEndian.PutUint64(w.pool[offset:], id)
+	}
+	err := w.stream.WriteFrame(w.pool[start:][:largeBlobBytes])
+	for offset := start; offset < start+largeBlobBytes; offset += stampInterval {
+		copy(w.pool[offset:][:stampBytes], shared[offset:])
+	}
+	return err
 }
 
 // listFrames returns the frames that were written so far. They never change.
@@ -125,24 +150,6 @@ func (w *frameWriter) listFrames() []writtenFrame {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.frames
-}
-
-// payloadReader yields the payload of id with one copy, as a camera's buffer would.
-type payloadReader struct {
-	pool   []byte
-	id     uint64
-	offset int
-}
-
-func (r *payloadReader) Read(data []byte) (int, error) {
-	copy(data, r.pool[int(r.id%poolBytes)+r.offset:])
-	var stamp [stampBytes]byte
-	binary.LittleEndian.PutUint64(stamp[:], r.id)
-	for start := -(r.offset % stampInterval); start < len(data); start += stampInterval {
-		copy(data[max(start, 0):], stamp[min(max(-start, 0), stampBytes):])
-	}
-	r.offset += len(data)
-	return len(data), nil
 }
 
 func (w *frameWriter) recordAcknowledgments(acknowledgments []client.Acknowledgment) error {
