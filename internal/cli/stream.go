@@ -64,7 +64,10 @@ func (c *streamCommand) Run(env *environment) error {
 	case isClosedStream(env.stdin):
 		return protocol.Errorf(protocol.InvalidArgument, "stdin is closed or a read-write /dev/null; to send only the spool, redirect it with </dev/null")
 	}
-	enlargePipe(env.stdin)
+	input, err := openFrameInput(env.stdin)
+	if err != nil {
+		return err
+	}
 	output := &streamOutput{env: env}
 	config := client.StreamConfig{
 		WindowBytes: int(windowBytes), SpoolDirectory: spoolPath, SpoolBytes: spoolBytes, OutageTimeout: c.OutageTimeout,
@@ -78,7 +81,7 @@ func (c *streamCommand) Run(env *environment) error {
 		// A read of stdin can outlast the stream.
 		result := make(chan error, 1)
 		go func() {
-			err := c.copyFrames(stream, env.stdin, frameBytes)
+			err := c.copyFrames(stream, input, frameBytes)
 			result <- cmp.Or(ignoreEqual(stream.Close(), err), err)
 		}()
 		select {

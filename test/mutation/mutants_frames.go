@@ -17,6 +17,7 @@ var _ = registerMutants([]mutant{
 		{"client/streamwriter/writer.go", "if w.err == nil {\n\t\tw.ledger.recordReceipt", "if err == nil {\n\t\tw.ledger.recordReceipt"},
 		{"client/streamwriter/writer.go", "w.err == nil || w.ledger.receiptCount > 0", "w.err == nil || w.ledger.receiptCount > 0 || w.inFlightCount > 0"},
 		{"client/streamwriter/writer.go", "signal.Wait(w.ctx, platform.NoTimeout)", "signal.Wait(context.Background(), platform.NoTimeout)"},
+		{"client/streamwriter/writer.go", "cause != nil {", "cause != nil && w.err == nil {"},
 	}},
 	{"R29", "A stream continues after an incomplete frame", nameWriterTest("TestIncompleteFrameEndsTheStream"), []edit{
 		{"client/streamwriter/writer.go", "piece.payload.Release()\n\t\t\treturn w.finish(err)", "return err"},
@@ -76,7 +77,7 @@ var _ = registerMutants([]mutant{
 	{"R32", "A killed writer's frames are resent without a sync", spoolCrashes, []edit{
 		{"client/spool/recover.go", "return r.file.Sync()", "return nil"},
 	}},
-	{"R32", "Frames of a failed sync are taken from the page cache", spoolCrashes, []edit{
+	{"R32", "Frames of a failed sync are taken from the page cache", testID{"internal/client/spool", "TestRecoveredFramesAreDurableAfterAFailedSync"}, []edit{
 		{"client/spool/recover.go", "offset := max(r.syncedBytes, 0); offset < r.frameBytes;", "offset := r.frameBytes; offset < r.frameBytes;"},
 	}},
 	{"R32", "Damage to synced frames passes for a torn write", nameWriterTest("TestDamagedSpoolIsReported"), []edit{

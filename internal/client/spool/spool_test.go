@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -132,6 +133,25 @@ func TestPowerLossKeepsAPrefixOfWholeFrames(t *testing.T) {
 			}
 			disk.Restart()
 		}
+	}
+}
+
+func TestRecoveredFramesAreDurableAfterAFailedSync(t *testing.T) {
+	disk := memoryfilesystem.New()
+	directory := spooltest.Directory{FileSystem: disk, Path: "/spool"}
+	s, _, _, err := spool.Open(newConfig(directory, 1))
+	requireSuccess(t, err, appendPart(s, fixtureParts[0]), appendPart(s, fixtureParts[1]))
+	disk.Hook = func(memoryfilesystem.Operation, string) error { return syscall.EIO }
+	if err := s.Sync(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Sync = %v, expected the injected error", err)
+	}
+	disk.Hook = nil
+	disk.Restart()
+	for writer := range byte(2) {
+		if _, entries, _, err := spool.Open(newConfig(directory, writer+2)); err != nil || len(entries) != 2 {
+			t.Fatalf("start %d has %d parts, %v; expected 2", writer, len(entries), err)
+		}
+		disk.Crash(nil)
 	}
 }
 
