@@ -136,6 +136,9 @@ func (m *Map) ValidateSuccessor(next *Map) error {
 		if nextChain.Slots != chain.Slots || nextChain.SinceVersion != chain.SinceVersion {
 			return fmt.Errorf("slots and since_version of chain %d cannot change", chain.ID)
 		}
+		if err := chain.validateGapSuccessor(nextChain); err != nil {
+			return err
+		}
 		for _, server := range chain.Servers {
 			nextServer := nextChain.FindServer(server.Name)
 			if nextServer == nil || server.State == ServerLost && nextServer.State != ServerLost {

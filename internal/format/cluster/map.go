@@ -85,6 +85,8 @@ type Chain struct {
 	LostRanges   []LostRange `json:"lost_ranges,omitempty"`
 	// WaivedEpochs may be sealed finally although none of their members was heard.
 	WaivedEpochs []uint64 `json:"waived_epochs,omitempty"`
+	// Gap is nil unless the chain was restored from the mirror.
+	Gap *Gap `json:"gap,omitempty"`
 }
 
 // FindServer returns the server called name, or nil.
@@ -108,17 +110,17 @@ func (c *Chain) IsExcused(name string, seal Seal, epoch *Projection) bool {
 	return c.HasDeparted(name, epoch) && c.IsLogEndSettled(seal, epoch)
 }
 
-// IsLogEndSettled reports whether seal, which is that of epoch, has heard a member or has a waiver.
+// IsLogEndSettled reports whether seal, which is that of epoch, has a waiver, or has heard a member outside a Gap.
 func (c *Chain) IsLogEndSettled(seal Seal, epoch *Projection) bool {
-	return seal.HasHeardMember(epoch) || slices.Contains(c.WaivedEpochs, seal.Epoch)
+	return seal.HasHeardMember(epoch) && c.Gap.FindLog(seal.Epoch) == nil || slices.Contains(c.WaivedEpochs, seal.Epoch)
 }
 
-// NeedsWaiver reports whether every member of epoch is emptied or has departed unheard, and its provisional seal has no waiver yet.
+// NeedsWaiver reports whether epoch is in the Gap or every member is emptied or has departed unheard, and its provisional seal has no waiver yet.
 func (c *Chain) NeedsWaiver(seal Seal, epoch *Projection) bool {
 	mayKnowLogEnd := func(name string) bool {
 		return !c.HasDeparted(name, epoch) && !slices.Contains(seal.EmptiedMembers, name)
 	}
-	return !c.IsLogEndSettled(seal, epoch) && !slices.ContainsFunc(seal.PendingMembers, mayKnowLogEnd)
+	return c.IsGapOpen(seal.Epoch) || !c.IsLogEndSettled(seal, epoch) && !slices.ContainsFunc(seal.PendingMembers, mayKnowLogEnd)
 }
 
 // IsLost reports whether the server called name was declared lost.
@@ -176,7 +178,7 @@ func NewMap(clusterID string, groups [][]Server) *Map {
 func (m *Map) SelectFormat() int {
 	format := initialFormat
 	switch {
-	case m.Mirror != nil || m.FailureTimeoutMilliseconds != 0:
+	case m.Mirror != nil || slices.ContainsFunc(m.Chains, func(chain Chain) bool { return chain.Gap != nil }) || m.FailureTimeoutMilliseconds != 0:
 		format = MirrorFormat
 	case len(m.Handovers) > 0:
 		format = HandoverFormat

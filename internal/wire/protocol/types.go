@@ -48,6 +48,8 @@ const (
 const (
 	TypeMirrorPosition Type = 40 // MirrorPositionRequest, MirrorPosition
 	TypeMirrorReport   Type = 41 // MirrorReport, {}
+	TypeMirrorPoll     Type = 42 // MirrorPollRequest, []MirrorTask
+	TypeMirrorResult   Type = 43 // MirrorResultHeader and a result, empty
 )
 
 // Requests between the servers of a chain.
