@@ -40,12 +40,30 @@ func (e *LostRunError) Error() string {
 func (e *LostRunError) Unwrap() error { return index.ErrRunLost }
 
 // readRunForQuery is readRun that tells a lost run from an unreadable one.
-func (s *Store) readRunForQuery(requester diskqueue.Requester, run index.Run) ([]byte, error) {
+func (s *Store) readRunForQuery(requester diskqueue.Requester, run index.Run, omitsLostRuns bool) ([]byte, error) {
 	data, err := s.readRun(requester, run)
 	if errors.Is(err, pack.ErrCorrupt) && s.isOnlyCopy(requester, run) {
+		if omitsLostRuns && s.isRunGone(requester, run) {
+			return nil, index.ErrRunOmitted
+		}
 		return nil, &LostRunError{pack.ID{Log: run.Log, Range: rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}}, run.Offset}
 	}
 	return data, err
+}
+
+// isRunGone reports whether the batches of run were declared lost, and no block of its index and its payloads is
+// valid. The blobs in a valid block stay readable by range. It is false after a read error.
+func (s *Store) isRunGone(requester diskqueue.Requester, run index.Run) (isGone bool) {
+	view, _ := s.extents.Find(run.Log, run.ExtentStart) // Without an extent the view is empty.
+	if !view.IsPack || !s.config.Chain.FindCommittedLength(run.Log).Lost.Contains(rangeset.Range{Start: run.FirstBatchEnd - 1, End: run.LastBatchEnd}) {
+		return false
+	}
+	blocks := pack.LocateBlocks(rangeset.Range{Start: run.Offset, End: run.Offset + run.Length + run.Range.Length()})
+	err := view.Segment.WithPackReader(requester.Class, func(reader pack.Reader) (err error) {
+		isGone, err = reader.AreBlocksInvalid(blocks)
+		return err
+	})
+	return err == nil && isGone
 }
 
 // isOnlyCopy reports whether the pack of run is Damaged on the device, and is the only file with the run's batches.

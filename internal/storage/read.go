@@ -44,7 +44,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if handle != nil {
 		defer handle.Release()
 	}
-	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, run) }
+	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, run, query.OmitsLostRuns) }
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.config.Chain.ListWaived}
 	for _, builder := range builders {
 		search.AddBuilder(builder)

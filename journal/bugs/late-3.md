@@ -1,7 +1,10 @@
-# late-3: `cat --allow-incomplete` fails after whole packs are lost (open)
+# late-3: `cat --allow-incomplete` failed after whole packs were lost
 
-- **Found by:** a model, with a script that follows the runbook. 2f5e6884 omitted the lost blobs silently.
-- **How it shows:** Every server loses its archive disk, and the loss is declared. `cat PREFIX --allow-incomplete` exits with 14, because an index "is damaged on every server". No answer is wrong.
-- **Cause:** The lost packs get placeholders and keep their rows. A listing of chunks follows those rows to lost run indexes, and `--allow-incomplete` accepts only unidentified losses.
-- **Why it stays:** No fix was written. The search would have to skip a run that is lost on every server, and flag the response. A lost index can also belong to readable blobs ([repair-4](repair-4.md)), which that would omit.
-- **Script:** `waived_packs_fail_incomplete_cat.py`.
+- **Found by:** a model, with a script that followed the runbook. 2f5e6884 omitted the lost blobs silently.
+- **How it showed:** Every server lost its archive disk, and the loss was declared. `cat PREFIX --allow-incomplete` exited with 14, because an index "is damaged on every server". No answer was wrong.
+- **Cause:** The lost packs get placeholders and keep their rows. A listing of chunks followed those rows to lost run indexes, and `--allow-incomplete` accepted only unidentified losses.
+- **Fix:** If such a listing ends in `data_lost`, it is repeated without the runs that were declared lost and have no valid block. Its response has `has_unidentified_loss`.
+- **Test:** `TestR8IncompleteListingOmitsAPackThatWasDeclaredLost`, `TestR8IncompleteListingOmitsNoReadableRun`.
+- **Cost:** Each such page reads the invalid blocks of its lost runs, of which a placeholder has none.
+- **Failed attempt:** Omitting the lost runs of every pack that was declared lost as a whole. A lost summary block makes a whole pack lost although nearly all its blobs
+  are readable by range ([repair-4](repair-4.md)), and the second test showed that those were omitted.

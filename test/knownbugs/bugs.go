@@ -27,10 +27,8 @@ var openBugs = []bug{
 
 	// Verification and declared losses
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
-	{id: "unpack-2", script: "go_test_shows_open_bug", argument: "./test/rules TestRepairEndsBesideAPackThatKeepsItsDeclaredLoss", isDeterministic: true, isSlow: true},
 	{id: "trial-10", script: "go_test_shows_open_bug", argument: "./test/rules TestRestoredSegmentUnderATruncatedPackIsRead", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
-	{id: "late-3", script: "waived_packs_fail_incomplete_cat", isSlow: true},
 	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},

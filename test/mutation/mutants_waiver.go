@@ -82,6 +82,15 @@ var _ = registerMutants([]mutant{
 	{"R8", "Servers exchange no retained names", nameScript("TestR8NameThatOnlyOneCatalogKnowsStaysTaken"), []edit{
 		{"server/repair/retained.go", "err = errors.Join(err, a.copyRetainedNamesFrom(peer))", "err = errors.Join(err)"},
 	}},
+	{"R8", "A listing omits a lost run without saying so", nameScript("TestR8IncompleteListingOmitsAPackThatWasDeclaredLost"), []edit{
+		{"server/lookup/finder.go", "result.HasUnidentifiedLoss = true", ""},
+	}},
+	{"R8", "A listing omits a run that has readable blobs", nameScript("TestR8IncompleteListingOmitsNoReadableRun"), []edit{
+		{"storage/packrecords.go", "return err == nil && isGone", "return err == nil"},
+	}},
+	{"R14", "Salvage asks a peer with segments for a pack", nameScript("TestRepairEndsBesideAPackThatKeepsItsDeclaredLoss"), []edit{
+		{"server/repair/salvagepack.go", "return err == nil && !hasPack && ", "return false && err == nil && !hasPack && "},
+	}},
 	{"R8", "A waiver outlasts its retained names", nameScript("TestR8LossOfTheRetainedNamesCancelsTheirWaiver"), []edit{
 		{"server/waiver/knowledge.go", "return compareDigests(state.RetainedNames.ComputeDigest(loss.Range), loss.RetainedDigest)", "return KnowsSame"},
 	}},

@@ -61,19 +61,6 @@ func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
 	})
 }
 
-func TestRepairEndsBesideAPackThatKeepsItsDeclaredLoss(t *testing.T) {
-	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
-		s.declareLossInOneBlockOfAPack()
-		s.sleep(time.Minute)
-		expected := s.sumRepairedBytes()
-		s.sleep(2 * time.Minute)
-		if actual := s.sumRepairedBytes(); actual != expected {
-			s.reportOpenBug("repaired_bytes = %d, expected %d as two minutes earlier", actual, expected)
-		}
-	})
-}
-
 func TestChunksOfAReadableRunWithALostIndexAreListed(t *testing.T) {
 	t.Parallel()
 	runOpenBugScript(t, func(s *script) {

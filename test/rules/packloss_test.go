@@ -375,6 +375,17 @@ func TestBlobBeforeALostOneIsReadableAfterDamageToTheirBlock(t *testing.T) {
 	runScript(t, (*script).declareLossInOneBlockOfAPack)
 }
 
+func TestRepairEndsBesideAPackThatKeepsItsDeclaredLoss(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.declareLossInOneBlockOfAPack()
+		s.sleep(time.Minute)
+		expected := s.sumRepairedBytes()
+		s.sleep(2 * time.Minute)
+		expectEqual(s, "repaired_bytes after two more minutes", s.sumRepairedBytes(), expected)
+	})
+}
+
 func TestPackIsCompletedFromSegmentsThatLackOneBatch(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -43,7 +43,7 @@ type Search struct {
 	// IsSufficient, if set, reports whether entries decide the request even if
 	// other records exist.
 	IsSufficient func(entries []record.Entry) bool
-	// AcceptsUnidentifiedLoss lets a listing of files or chunks omit the unknown records of a waived loss.
+	// AcceptsUnidentifiedLoss lets a listing of files or chunks omit the unknown records of a waived loss or a lost run.
 	// No other search for byte ranges may set it. A search for names or keys always omits those records.
 	AcceptsUnidentifiedLoss bool
 	// isMissExpected saves the query without a proof that otherwise comes first.
@@ -78,6 +78,12 @@ func (f *Finder) FindResult(view *epoch.View, search Search) (result Result, err
 		result, err = f.findOnce(view, search)
 		return err
 	})
+	if errors.Is(err, protocol.DataLost) && search.Kind == protocol.QueryChunks && search.AcceptsUnidentifiedLoss {
+		// The chunks of a run that is lost everywhere are as unknown as those of a gap.
+		search.OmitsLostRuns = true
+		result, err = f.findOnce(view, search)
+		result.HasUnidentifiedLoss = true
+	}
 	if err == nil {
 		err = waitForCommitRecord(view, result.Entries)
 	}
@@ -97,7 +103,7 @@ func repeatAfterLoss(search func() error) error {
 }
 
 func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
-	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query}
+	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query, OmitsLostRuns: search.OmitsLostRuns}
 	if search.EndEpoch == 0 {
 		request.Watermark = max(view.Replica.Watermark(), search.uncommittedEnd)
 	}
@@ -251,6 +257,7 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 }
 
 func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
+	request.Query.OmitsLostRuns = request.OmitsLostRuns
 	entries, err := f.Store.Lookup(requester, request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
 	if err == nil && !concernsBytes(request.Query.Kind) {
 		err = f.checkWaiversEnded(history, entries)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -15,7 +16,7 @@ import (
 // repairDeclaredPacks copies what the peers have of the damaged packs in the declared ranges: blocks, indexes and catalog rows.
 func (a *salvageAttempt) repairDeclaredPacks() {
 	for _, id := range a.Salvager.ListDamagedPacks(a.log, a.declared) {
-		fetcher := &packFetcher{Repairer: a.Repairer, id: id, sources: a.newPeerSources(a.listPackOwners(id))}
+		fetcher := &packFetcher{Repairer: a.Repairer, id: id, sources: a.listPackSources(id)}
 		if !fetcher.repairDeclaredPack() {
 			a.hasFailedPack = true
 		}
@@ -35,6 +36,17 @@ func (a *salvageAttempt) repairDeclaredPacks() {
 func (a *salvageAttempt) listPackOwners(id pack.ID) []*topology.Peer {
 	return slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
 		return !slices.ContainsFunc(a.reports[peer.Name].listOffered(), id.Overlaps)
+	})
+}
+
+// listPackSources omits from listPackOwners the peers that have the range in segments or other packs. Their refusal
+// of the pack's blocks would count as a failure, after which the attempt is repeated.
+func (a *salvageAttempt) listPackSources(id pack.ID) []Source {
+	return slices.DeleteFunc(a.newPeerSources(a.listPackOwners(id)), func(source Source) bool {
+		response, err := source.ListPacks(protocol.PackListRequest{Log: id.Log, Ranges: rangeset.Set{id.Range}})
+		hasPack := slices.ContainsFunc(response.Packs, func(file protocol.FileLocation) bool { return file.Range == id.Range })
+		// A listing omits the packs on unreadable disks. Only a peer with all its disks reports a range as examined.
+		return err == nil && !hasPack && slices.ContainsFunc(a.reports[source.Name()].Examined, id.Overlaps)
 	})
 }
 

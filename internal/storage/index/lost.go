@@ -14,6 +14,9 @@ import (
 // ErrRunLost is wrapped by an error of Search.ReadRun if no local file has an intact index of the run.
 var ErrRunLost = errors.New("the index of the run is lost")
 
+// ErrRunOmitted is the result of Search.ReadRun for a run that a QueryChunks with OmitsLostRuns skips.
+var ErrRunOmitted = errors.New("the run is omitted")
+
 // newUnreadableEntry returns an entry with what the row of run says about the position of its last record.
 func newUnreadableEntry(run *Run, name string) record.Entry {
 	lastBlock := rangeset.Range{Start: run.LastBatchEnd - batch.Alignment, End: run.LastBatchEnd}

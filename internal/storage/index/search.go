@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -218,6 +219,9 @@ func (s *Search) addRanges(from source, table table) {
 		isVisible := run.LastBatchEnd <= s.VisibleLength(run.Log)
 		earlierCount := len(s.entries)
 		s.entries = s.appendVisible(s.entries, &run, bounds)
+		if errors.Is(s.err, ErrRunOmitted) {
+			s.err = nil
+		}
 		if slices.ContainsFunc(s.entries[earlierCount:], s.isWaived) {
 			limit += len(s.entries) - earlierCount
 			return s.err == nil

@@ -43,6 +43,27 @@ func (r Reader) ReadBlocks(blocks []byte, fileOffset uint64) error {
 	return err
 }
 
+// AreBlocksInvalid reports whether the file has no valid block in the range blocks. It reads up to the first valid one.
+func (r Reader) AreBlocksInvalid(blocks rangeset.Range) (bool, error) {
+	const stepBytes = 256 * BlockBytes
+	data := buffer.Get(stepBytes)
+	defer data.Release()
+	for offset := blocks.Start; offset < blocks.End; offset += stepBytes {
+		count, err := r.File.ReadAt(data.Bytes[:min(stepBytes, blocks.End-offset)], int64(offset))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return false, err
+		}
+		count -= count % BlockBytes
+		if r.ID.FindInvalidBlocks(data.Bytes[:count], offset).Length() < uint64(count) {
+			return false, nil
+		}
+		if err != nil {
+			break
+		}
+	}
+	return true, nil
+}
+
 // ReadContent fills destination with the verified content at position. After an
 // InvalidBlocksError, destination has what the file holds.
 func (r Reader) ReadContent(destination []byte, position uint64) error {

@@ -236,6 +236,8 @@ type LookupRequest struct {
 	// FromEpoch is the first epoch whose log could hold a matching record.
 	FromEpoch uint64 `json:"from_epoch"`
 	Query     Query  `json:"query"`
+	// OmitsLostRuns lets a QueryChunks skip each run of a pack that was declared lost, and of which no block is valid.
+	OmitsLostRuns bool `json:"omits_lost_runs,omitempty"`
 }
 
 // LookupResponse is the result of a query and its coverage. An empty result proves

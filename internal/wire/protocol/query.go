@@ -53,6 +53,8 @@ type Query struct {
 	Limit int `json:"limit"`
 	// IsOccupancy follows from the type of the request. See NewOccupancyQuery.
 	IsOccupancy bool `json:"-"`
+	// OmitsLostRuns is that of a LookupRequest.
+	OmitsLostRuns bool `json:"-"`
 }
 
 // HasValidLimit reports whether Limit is in range.
