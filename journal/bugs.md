@@ -112,7 +112,7 @@ so its passing at a later commit proves nothing.
 
 Two limits are by design:
 
-- If every member loses a batch and its commit record, the log ends before that batch ([record-1](bugs/record-1.md)).
+- If every member loses a batch and its mark or commit record, the log ends before that batch ([record-1](bugs/record-1.md)).
 - A registry rollback that the servers repair is logged, and [raises no alarm](simulation.md#no-alarm-for-a-registry-rollback).
 
 ## Tests that were wrong

@@ -31,8 +31,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/accounting"
@@ -114,6 +114,7 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	s.store.Recover(s.epochs.View().History.FinalLengths())
+	s.store.TestLogDiskSpeed()
 	if err := s.loadClusterMap(); err != nil {
 		return nil, fmt.Errorf("load the stored cluster map: %w", err)
 	}

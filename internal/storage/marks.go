@@ -24,3 +24,9 @@ func (s *Store) FindMark(log cluster.EpochID) uint64 { return s.marks.FindHighes
 
 // RemoveFinalMarks is mark.Set.RemoveFinal.
 func (s *Store) RemoveFinalMarks(isFinal func(cluster.EpochID) bool) { s.marks.RemoveFinal(isFinal) }
+
+// TestLogDiskSpeed is mark.Set.TestDiskSpeed.
+func (s *Store) TestLogDiskSpeed() { s.marks.TestDiskSpeed() }
+
+// HasSlowLogDisk is mark.Set.HasSlowDisk.
+func (s *Store) HasSlowLogDisk() bool { return s.marks.HasSlowDisk() }

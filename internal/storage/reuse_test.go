@@ -245,14 +245,16 @@ func TestCatalogedSegmentWhoseTrimmingIsUndoneOffersNoOldContent(t *testing.T) {
 func TestTrimmingKeepsCorruptBatches(t *testing.T) {
 	const lastStart = 2 * reuseBatchBytes
 	testCases := map[string]struct {
-		value          byte
-		watermark      uint64
-		flippedOffsets []int64
+		value           byte
+		watermark, mark uint64
+		flippedOffsets  []int64
 	}{
 		"header of the last batch":           {value: 'n', flippedOffsets: []int64{lastStart + 2}},
 		"payload that equals the old one":    {value: 'o', flippedOffsets: []int64{lastStart + 2000}},
 		"header of a committed, equal batch": {value: 'o', watermark: lastStart, flippedOffsets: []int64{2}},
 		"two bits of a committed payload":    {value: 'o', watermark: lastStart, flippedOffsets: []int64{2000, 5000}},
+		"header of a marked, equal batch":    {value: 'o', mark: lastStart, flippedOffsets: []int64{2}},
+		"two bits of a marked payload":       {value: 'o', mark: lastStart + reuseBatchBytes, flippedOffsets: []int64{lastStart + 2000, lastStart + 5000}},
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
@@ -260,6 +262,9 @@ func TestTrimmingKeepsCorruptBatches(t *testing.T) {
 				log := newFilledLog(2, 2, testCase.value)
 				log.addBlob(bytes.Repeat([]byte{testCase.value}, reuseBlobBytes), testCase.watermark)
 				m.writeLog(log)
+				if testCase.mark > 0 {
+					m.check(m.WriteMark(log.id, testCase.mark))
+				}
 				m.losePower(nil)
 				path := m.findFiles(newLogPattern)[0]
 				for _, offset := range testCase.flippedOffsets {

@@ -210,6 +210,7 @@ func (s *Store) createParts() {
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks,
 		Catalog: s.catalog, Files: s.files, Packs: s.packs, ChecksumErrors: &s.checksumErrors, Mutex: &s.extentMutex,
 		OnChange:          func(e *extent.Extent, file segment.Segment, isPack bool) { s.archiver.NoteChange(e, file, isPack) },
+		FindMark:          s.FindMark,
 		FindRetainedNames: func(log cluster.EpochID) *index.RetainedNames { return s.getRetainedLogs()[log] },
 		MayHaveImitations: config.Chain.MayHaveImitations,
 	})

@@ -10,3 +10,4 @@
 - **Cost:** [measured](../fix-costs.md#the-commit-record-alone) together with the other fixes. A second sync and round trip per receipt, and up to one empty 4 KiB batch per batch in a segment. While a chain is stalled, a read or listing that includes its last committed batch waits for 1 s and gets `unavailable`. Behind a head of an earlier release, a read just after a receipt took 24 ms instead of 2 to 5 on an idle chain.
 - **What remains:** if every member loses the batch and every later header, no trace of the commit exists, and the disks equal those of an earlier crash. A head of an earlier release keeps its window of 20 ms.
 - **Failed attempt:** the first version was not landed, because 12 rule scripts encoded the old order of messages. It also ignored a commit record of which every copy was damaged, and let a draining head seal before its receipts.
+- **Later:** the [persist mark](../persist-mark.md) replaced the commit record, except on hard log disks and during an upgrade.

@@ -34,6 +34,7 @@ const (
 // script is one run. Epoch 1 of its chain has the members a (head), b and c (tail).
 type script struct {
 	*testing.T
+	variant
 	scheduler *scheduler.Scheduler
 	network   *network.Network
 	registry  memoryRegistry
@@ -50,9 +51,32 @@ type script struct {
 // runScript runs steps once per seed, each time on a new chain that serves in epoch 1.
 func runScript(t *testing.T, steps func(s *script)) { runScriptWithSeeds(t, 0, seedCount, steps) }
 
+// runScriptWithSeeds gives the logs of even seeds persist marks, and those of odd ones commit records.
 func runScriptWithSeeds(t *testing.T, firstSeed, count uint64, steps func(s *script)) {
+	runScriptVariant(t, firstSeed, count, func(seed uint64) variant { return variant{hasMarks: seed%2 == 0} }, steps)
+}
+
+func runScriptWithMarks(t *testing.T, steps func(s *script)) {
+	runScriptVariant(t, 0, seedCount, func(uint64) variant { return variant{hasMarks: true} }, steps)
+}
+
+func runScriptWithoutMarks(t *testing.T, steps func(s *script)) {
+	runScriptVariant(t, 0, seedCount, func(uint64) variant { return variant{} }, steps)
+}
+
+func runScriptBeforeUpgrade(t *testing.T, steps func(s *script)) {
+	runScriptVariant(t, 0, seedCount, func(uint64) variant { return variant{hasOldMap: true} }, steps)
+}
+
+// variant selects the format of a script's logs.
+type variant struct {
+	// Without hasMarks, the log disks fail their speed test, or the map has the format of cluster.OldestSupportedRelease.
+	hasMarks, hasOldMap bool
+}
+
+func runScriptVariant(t *testing.T, firstSeed, count uint64, selectVariant func(seed uint64) variant, steps func(s *script)) {
 	for seed := firstSeed; seed < firstSeed+count; seed++ {
-		s := &script{scheduler: scheduler.New(seed), registry: memoryRegistry{streams: map[string][]registry.Entry{}}}
+		s := &script{variant: selectVariant(seed), scheduler: scheduler.New(seed), registry: memoryRegistry{streams: map[string][]registry.Entry{}}}
 		s.network = network.New(s.scheduler)
 		s.control = s.scheduler.NewProcess("control")
 		s.sockets = s.network.AddHost("client").Attach(s.control)
@@ -61,8 +85,11 @@ func runScriptWithSeeds(t *testing.T, firstSeed, count uint64, steps func(s *scr
 			s.b = s.addMachine("b")
 			s.c = s.addMachine("c")
 			initial := cluster.NewMap(clusterID, [][]cluster.Server{describeServers(s.a, s.b, s.c)})
+			if !s.hasOldMap {
+				initial.MinimumFormat = cluster.LatestFormat
+			}
 			s.registry.appendEntry(registry.MapStream, registry.Entry{Number: initial.Version, Value: initial.Encode()})
-			s.waitForMembers(s.a, s.b, s.c)
+			expectEqual(s, "the log has marks", s.waitForMembers(s.a, s.b, s.c).HasMarks(), s.hasMarks)
 			steps(s)
 			s.scheduler.Stop(nil)
 		})
@@ -80,8 +107,12 @@ func runScriptWithSeeds(t *testing.T, firstSeed, count uint64, steps func(s *scr
 
 // runScriptPerMember runs steps with member as the head, the middle and the tail.
 func runScriptPerMember(t *testing.T, steps func(s *script, member *machine)) {
+	runPerRole(t, runScript, steps)
+}
+
+func runPerRole(t *testing.T, run func(*testing.T, func(*script)), steps func(s *script, member *machine)) {
 	for index, role := range []string{"head", "middle", "tail"} {
-		t.Run(role, func(t *testing.T) { runScript(t, func(s *script) { steps(s, s.machines[index]) }) })
+		t.Run(role, func(t *testing.T) { run(t, func(s *script) { steps(s, s.machines[index]) }) })
 	}
 }
 

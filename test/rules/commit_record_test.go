@@ -62,7 +62,7 @@ func TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *script) {
+			runScriptWithoutMarks(t, func(s *script) {
 				w := s.crashAfterWriteReceipt()
 				for index, m := range s.machines {
 					damageRecord(w, m, index)
@@ -88,7 +88,7 @@ func TestR1DamagedCommitRecordIsFoundAfterALostHeader(t *testing.T) {
 		"each copy has other damage":          func(w recordedWrite, m *machine, index int) { w.flipTwoBits(m, w.recordStart+index*logOffsetStart/2) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *script) {
+			runScriptWithoutMarks(t, func(s *script) {
 				w := s.crashAfterWriteReceipt()
 				for index, m := range s.machines {
 					damageRecord(w, m, index)
@@ -119,7 +119,7 @@ func (m *machine) blockSyncsAfterNext() {
 
 func TestR1NoAnswerRestsOnACommitThatIsNotRecorded(t *testing.T) {
 	t.Parallel()
-	runScriptPerMember(t, func(s *script, member *machine) {
+	runPerRole(t, runScriptWithoutMarks, func(s *script, member *machine) {
 		first := s.appendBlob("first")
 		member.blockSyncsAfterNext()
 		second, object := s.newAppend("second"), s.newWrite(record.KindObject, "object", 0, "content")
@@ -145,7 +145,7 @@ func TestR1NoAnswerRestsOnACommitThatIsNotRecorded(t *testing.T) {
 
 func TestR1SealRecordsACommitThatHasNoRecord(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithoutMarks(t, func(s *script) {
 		next := locateNext(s.appendBlob("first"), "second")
 		s.c.blockSyncsAfterNext()
 		second := s.newAppend("second")
@@ -160,7 +160,7 @@ func TestR1SealRecordsACommitThatHasNoRecord(t *testing.T) {
 
 func TestR1IdleChainLogsOneCommitRecord(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithoutMarks(t, func(s *script) {
 		s.appendBlob("first")
 		batchCount := s.a.countFrames(protocol.TypeBatch)
 		s.appendBlob("second")

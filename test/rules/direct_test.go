@@ -57,8 +57,8 @@ func TestR1OffsetsTakeOneHop(t *testing.T) {
 		s.bypassChain()
 		headDurables, middleWatermarks := s.a.countFrames(protocol.TypeDurable), s.b.countFrames(protocol.TypeWatermark)
 		receipt := s.sendWrite(s.newAppend("direct")).expectReceipt()
-		expectEqual(s, "durable offsets from the head, for the batch and its commit record", *headDurables, 2)
 		s.sleep(settleDuration)
+		expectEqual(s, "durable offsets from the head, for the batch and its commit record", *headDurables, 2)
 		expectEqual(s, "watermarks from the middle", *middleWatermarks, 0)
 		for _, m := range s.machines {
 			s.sendReadTo(m, s.readLatestProjection().ID(), receipt).expectData("direct")
@@ -154,7 +154,11 @@ func TestR10SealedMiddleReportsEveryRecordThatCanStillCommit(t *testing.T) {
 		report := s.sealServer(s.b).Logs[0]
 		refused := s.sendWrite(s.newAppend("after the seal"))
 		s.c.isSyncBlocked = false
-		announced.expectPending() // It is committed, but the middle takes no commit record.
+		if s.hasMarks {
+			announced.expectReceipt()
+		} else {
+			announced.expectPending() // It is committed, but the middle takes no commit record.
+		}
 		refused.expectPending()
 		expectEqual(s, "end of the middle's report", report.Held.ContiguousEnd(0), s.sealServer(s.a).Logs[0].Watermark)
 		expectEqual(s, "the middle is a witness", report.IsWitness, true)

@@ -20,7 +20,7 @@ func TestR6EveryRequestInAnOlderEpochIsRefused(t *testing.T) {
 			s.sendReadTo(s.c, older, receipt),
 			s.sendListingTo(s.c, older, 1),
 			s.send(s.b, protocol.TypeReplicate, protocol.AppendEpoch(nil, older)),
-			s.sendJSON(s.b, protocol.TypeSeal, protocol.SealRequest{ClusterID: clusterID, Epoch: older}),
+			s.sendJSON(s.b, protocol.TypeSeal, protocol.SealRequest{ClusterID: clusterID, MapFormat: cluster.LatestFormat, Epoch: older}),
 		} {
 			expectEqual(s, "epoch in the refusal", refused.expectError(protocol.WrongEpoch).Projection.ID(), s.readLatestProjection().ID())
 		}

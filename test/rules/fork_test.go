@@ -34,7 +34,7 @@ func TestR16EpochWithACommitIsNeverDiscarded(t *testing.T) {
 		expected := s.readLatestProjection().ID()
 		s.appendBlob("second epoch")
 		s.suspendEpochChanges()
-		request := protocol.FreezeRequest{ClusterID: clusterID, Replacement: cluster.NewProjection(fork)}
+		request := protocol.FreezeRequest{ClusterID: clusterID, MapFormat: cluster.LatestFormat, Replacement: cluster.NewProjection(fork)}
 		s.sendJSON(s.a, protocol.TypeFreeze, request).expectError(protocol.Unavailable)
 		expectEqual(s, "epoch of a", s.a.getStatus().Projection.ID(), expected)
 	})

@@ -234,7 +234,7 @@ func TestR16FrozenServerStopsServing(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
-		s.sendJSON(s.a, protocol.TypeFreeze, protocol.FreezeRequest{ClusterID: clusterID}).expectReply()
+		s.sendJSON(s.a, protocol.TypeFreeze, protocol.FreezeRequest{ClusterID: clusterID, MapFormat: cluster.LatestFormat}).expectReply()
 		s.sendWrite(s.newAppend("frozen")).expectError(protocol.WrongEpoch)
 	})
 }

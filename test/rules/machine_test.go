@@ -60,6 +60,10 @@ type machine struct {
 	dialDelay time.Duration
 	// isSyncBlocked makes every sync of a log file wait.
 	isSyncBlocked bool
+	// isMarkBlocked makes every sync of a persist mark wait.
+	isMarkBlocked bool
+	// hasSlowLogDisk makes the speed test of the next process fail.
+	hasSlowLogDisk bool
 	// injectDiskError, unless nil, returns the error of a filesystem operation.
 	injectDiskError func(operation memoryfilesystem.Operation, path string) error
 	// filterFrame, unless nil, may modify the body of an outgoing frame, and drops the
@@ -73,6 +77,7 @@ func (s *script) addMachine(name string) *machine {
 	m := &machine{script: s, name: name, host: s.network.AddHost(name + ":1"), disks: memoryfilesystem.New()}
 	m.disks.Hook = m.simulateDisk
 	m.fileSystem = m.disks
+	m.hasSlowLogDisk = !s.hasMarks && !s.hasOldMap
 	s.machines = append(s.machines, m)
 	m.startWithFormat()
 	return m
@@ -163,8 +168,11 @@ func isLogPath(path string) bool { return strings.Contains(path, "/logs/") }
 
 func (m *machine) simulateDisk(operation memoryfilesystem.Operation, path string) error {
 	m.script.sleep(10 * time.Microsecond)
-	for m.isSyncBlocked && operation == memoryfilesystem.OperationSync && isLogPath(path) {
+	for operation == memoryfilesystem.OperationSync && (m.isSyncBlocked && isLogPath(path) || m.isMarkBlocked && isMarkPath(path)) {
 		m.script.sleep(pollInterval)
+	}
+	if m.hasSlowLogDisk && operation == memoryfilesystem.OperationSync && strings.HasSuffix(path, "/speed-test") {
+		m.script.sleep(4 * time.Millisecond)
 	}
 	if m.injectDiskError != nil {
 		return m.injectDiskError(operation, path)

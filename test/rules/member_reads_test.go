@@ -36,10 +36,13 @@ func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
 func TestR7MemberDoesNotDenyWhatTheTailMayHaveReturned(t *testing.T) {
 	t.Parallel()
 	t.Run("before the commit", func(t *testing.T) {
-		checkMembersBehindTheWatermark(t, 0, func(read *call) { read.expectError(protocol.Unavailable) })
+		checkMembersBehindTheWatermark(t, runScriptWithoutMarks, 0, func(read *call) { read.expectError(protocol.Unavailable) })
 	})
 	t.Run("before the commit record", func(t *testing.T) {
-		checkMembersBehindTheWatermark(t, 1, func(read *call) { read.expectData("second") })
+		checkMembersBehindTheWatermark(t, runScriptWithoutMarks, 1, func(read *call) { read.expectData("second") })
+	})
+	t.Run("with marks", func(t *testing.T) {
+		checkMembersBehindTheWatermark(t, runScriptWithMarks, 0, func(read *call) { read.expectData("second") })
 	})
 }
 
@@ -54,8 +57,8 @@ func (m *machine) limitWatermarks(watermarkCount int) {
 	}
 }
 
-func checkMembersBehindTheWatermark(t *testing.T, watermarkCount int, checkTailRead func(read *call)) {
-	runScript(t, func(s *script) {
+func checkMembersBehindTheWatermark(t *testing.T, run func(*testing.T, func(*script)), watermarkCount int, checkTailRead func(read *call)) {
+	run(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		epoch := s.readLatestProjection().ID()
 		s.c.limitWatermarks(watermarkCount)
@@ -76,7 +79,11 @@ func TestR7MemberBehindTheTailServesNoRead(t *testing.T) {
 	t.Parallel()
 	// With one watermark the tail knows the commit, and only the repairing member knows its record.
 	for watermarkCount, expected := range []error{protocol.Unwritten, protocol.Unavailable} {
-		runScript(t, func(s *script) {
+		run := runScript
+		if watermarkCount > 0 {
+			run = runScriptWithoutMarks
+		}
+		run(t, func(s *script) {
 			s.runWithoutC(func() { s.appendBlob("missed") })
 			receipt := s.appendBlob("first")
 			expectEqual(s, "tail", s.findTail(), s.b)

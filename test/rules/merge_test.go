@@ -409,10 +409,14 @@ func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
 				s.sendRead(next).expectError(protocol.Unavailable)
 				s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("b").State = cluster.ServerLost })
 				s.waitForFinalSeals()
-				if testCase.isTorn {
-					s.sendRead(next).expectError(protocol.Unwritten)
-				} else {
+				switch {
+				case !testCase.isTorn:
 					s.sendRead(next).expectData(payload)
+				case s.hasMarks:
+					// The mark of a shows that this is damage to the only synced copy.
+					s.sendRead(next).expectError(protocol.DataLost)
+				default:
+					s.sendRead(next).expectError(protocol.Unwritten)
 				}
 			})
 		})
@@ -449,7 +453,7 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *script) {
+			runScriptWithoutMarks(t, func(s *script) {
 				// The disks are given the state that a power loss before the receipt leaves.
 				blob := s.crashAfterReceipt()
 				for index, m := range s.machines {

@@ -43,7 +43,7 @@ func hasReleaseAlarm(m *machine) bool {
 
 func TestOldestSupportedReleaseIsAdmitted(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptBeforeUpgrade(t, func(s *script) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
 		s.imitateRelease(s.c, true)
@@ -108,7 +108,7 @@ func TestUpgradedServerStaysOutOfAChainOfAnUnsupportedRelease(t *testing.T) {
 
 func TestMapFormatRisesOnlyOnceEveryServerReadsIt(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptBeforeUpgrade(t, func(s *script) {
 		next := s.readMap().Next()
 		next.MinimumFormat = cluster.LatestFormat
 		expectRefusal := func(expected string) {

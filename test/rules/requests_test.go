@@ -221,7 +221,7 @@ func (s *script) sendListing() *call {
 // sendSeal asks m to seal the registry's latest epoch, as a proposer does.
 func (s *script) sendSeal(m *machine) *call {
 	history := s.readHistory()
-	request := protocol.SealRequest{ClusterID: clusterID, Epoch: history.Latest().ID()}
+	request := protocol.SealRequest{ClusterID: clusterID, MapFormat: cluster.LatestFormat, Epoch: history.Latest().ID()}
 	for _, open := range seal.ListOpenSeals(history) {
 		request.Logs = append(request.Logs, history.Find(open.Epoch).ID())
 	}

@@ -285,11 +285,15 @@ func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
 func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		// Only c learns that the record is committed. As a tail of an earlier release, it would show it to a reader.
+		// Only c learns that the record is committed. Without marks, it shows it to no reader yet.
 		committed := locateNext(s.appendBlob("first"), "committed")
 		s.c.dropFrames(protocol.TypeWatermark)
 		s.sendWrite(s.newAppend("committed")).expectPending()
-		s.sendRead(committed).expectError(protocol.Unavailable)
+		if s.hasMarks {
+			s.sendRead(committed).expectData("committed")
+		} else {
+			s.sendRead(committed).expectError(protocol.Unavailable)
+		}
 		s.a.corruptPayload("committed")
 		s.b.corruptPayload("committed")
 		s.c.kill()

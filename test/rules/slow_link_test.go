@@ -27,11 +27,12 @@ func (s *script) startSlowAppend(machines ...*machine) (large write, pending *ca
 }
 
 // startTwoSlowAppends is startSlowAppend for two medium blobs.
-func (s *script) startTwoSlowAppends(machines ...*machine) {
+func (s *script) startTwoSlowAppends(machines ...*machine) (calls []*call) {
 	s.limitLinksAtNextBatch(machines...)
 	for range 2 {
-		s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes)))
+		calls = append(calls, s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes))))
 	}
+	return calls
 }
 
 func (s *script) limitLinksAtNextBatch(machines ...*machine) {
@@ -91,9 +92,33 @@ func (s *script) expectRemoval(member *machine) {
 
 func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	t.Parallel()
-	runScriptPerMember(t, func(s *script, member *machine) {
+	runPerRole(t, runScriptWithoutMarks, func(s *script, member *machine) {
 		s.startTwoSlowAppends(member)
 		s.expectRemoval(member)
+	})
+}
+
+// With marks no receipt waits for the next batch, so a member may stay if each batch commits in time.
+func TestP5TwoBatchesWithMarksOnASlowLinkStopNoAppend(t *testing.T) {
+	t.Parallel()
+	runPerRole(t, runScriptWithMarks, func(s *script, member *machine) {
+		calls := s.startTwoSlowAppends(member)
+		for lastReceiptTime, isDone := s.scheduler.Elapsed(), false; !isDone; {
+			s.sleep(settleDuration)
+			areAnswered := calls[0].pending.IsDone() && calls[1].pending.IsDone()
+			small := s.sendWrite(s.newAppend("small"))
+			s.waitUntil("the small append is answered", small.pending.IsDone)
+			if elapsed := s.scheduler.Elapsed() - lastReceiptTime; elapsed > recoveryLimit {
+				s.Fatalf("no receipt for %v, expected one within %v", elapsed, recoveryLimit)
+			}
+			if _, err := small.waitForResponse(); err == nil {
+				lastReceiptTime, isDone = s.scheduler.Elapsed(), areAnswered
+			}
+		}
+		s.sleep(settleDuration)
+		for _, m := range s.listOthers(member) {
+			expectEqual(s, m.name+" is a member", s.readLatestProjection().FindMember(m.name) >= 0, true)
+		}
 	})
 }
 

@@ -73,6 +73,8 @@ type Configuration struct {
 	Seals []Seal `json:"seals,omitempty"`
 	// MapVersion is the Map.ChainsVersion that the proposer knew.
 	MapVersion uint64 `json:"map_version"`
+	// MapFormat is the format of the proposer's map, or zero if an earlier release proposed the epoch.
+	MapFormat int `json:"map_format,omitempty"`
 	// Slots is the chain's initial range. It is only displayed.
 	Slots SlotRange `json:"slots"`
 	// Grants are the slots that the chain gives away from this epoch on. Every seal is then final.

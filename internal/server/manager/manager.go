@@ -133,6 +133,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	}
 	state := membership.State{History: view.History, Chain: snapshot.Chain, ChainsVersion: snapshot.Map.ChainsVersion, SealedAt: m.Epochs.SealedAt()}
 	state.FailureTimeout = snapshot.Map.FailureTimeout()
+	state.MapFormat = snapshot.Map.SelectFormat()
 	state.IsWaiverDue = len(m.ListWaiverChanges(view.History)) > 0
 	if view.IsServing() {
 		state.CommitPendingSince = view.Replica.Progress().PendingSince

@@ -204,3 +204,4 @@ func TestHandoverNeedsFinalSeals(t *testing.T) {
 }
 
 func (*fakeStore) FindMark(cluster.EpochID) uint64 { return 0 }
+func (*fakeStore) HasSlowLogDisk() bool            { return false }

@@ -38,6 +38,8 @@ type proposal struct {
 	base  *epoch.View
 	chain *cluster.Chain
 	plan  *membership.Plan
+	// mapFormat is read before the first report is checked against the map, so every reporter reads it.
+	mapFormat int
 	// hasReadRegistry is false if the proposal failed because the registry did not answer.
 	hasReadRegistry bool
 	// reports holds the answer of every sealed server. members holds those of the
@@ -75,6 +77,7 @@ func (p *proposal) changeEpoch() error {
 	if p.Epochs.View() != p.base || p.Topology.Snapshot().Chain != p.chain {
 		return errSuperseded
 	}
+	p.mapFormat = p.Topology.Snapshot().Map.SelectFormat()
 	if err := p.checkOlderChains(); err != nil {
 		return err
 	}
@@ -106,7 +109,7 @@ func (p *proposal) changeEpoch() error {
 	next := cluster.NewProjection(cluster.Configuration{
 		ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
-		LogDiskIDs: seal.CollectLogDiskIDs(p.members), StatedLogFormat: cluster.UnambiguousLog,
+		LogDiskIDs: seal.CollectLogDiskIDs(p.members), StatedLogFormat: seal.SelectLogFormat(p.mapFormat, p.members), MapFormat: p.mapFormat,
 		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
 		Waivers: p.stateWaivers(resolution.Seals),
 		Reason:  p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),

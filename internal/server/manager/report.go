@@ -69,6 +69,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
 	// Empty DiskIDs mean that they are unknown, so they could not show the loss of the last log disk.
 	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll && !health.LacksLogDisk
+	response.HasSlowLogDisk = m.Store.HasSlowLogDisk()
 	response.DiskIDs, response.LogDiskIDs = protocol.ListDiskIDs(health.Disks)
 	for _, missing := range m.Repairer.MeasureDeficit(view).Missing {
 		if !slices.Contains(request.Logs, view.History.FindID(missing.Epoch)) {

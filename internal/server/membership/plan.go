@@ -45,6 +45,8 @@ type State struct {
 	ChainsVersion uint64
 	// FailureTimeout is that of the cluster map. Zero selects the default.
 	FailureTimeout time.Duration
+	// MapFormat is that of the cluster map.
+	MapFormat int
 	// IsHandoverDue is true if this server would propose grants.
 	IsHandoverDue bool
 	// IsWaiverDue is true if this server would add or end a waiver.
@@ -391,6 +393,9 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	}
 	if m.projection.MapVersion < state.ChainsVersion {
 		return fmt.Sprintf("cluster map version %d added a chain", state.ChainsVersion)
+	}
+	if m.projection.MapFormat < cluster.MarkFormat && state.MapFormat >= cluster.MarkFormat && len(plan.Members) >= 2 {
+		return "the upgrade is finished"
 	}
 	if state.IsWaiverDue && len(plan.Members) >= 2 {
 		return "a waiver begins or ends"

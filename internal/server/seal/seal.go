@@ -173,6 +173,15 @@ func CollectLogDiskIDs(reports []protocol.SealResponse) map[string][]string {
 	return logDiskIDs
 }
 
+// SelectLogFormat returns the format of the log of an epoch whose members have sent reports, under a map of mapFormat.
+// Marks need a map that excludes the releases which would ignore them.
+func SelectLogFormat(mapFormat int, reports []protocol.SealResponse) cluster.LogFormat {
+	if mapFormat < cluster.MarkFormat || slices.ContainsFunc(reports, func(report protocol.SealResponse) bool { return report.HasSlowLogDisk }) {
+		return cluster.UnambiguousLog
+	}
+	return cluster.MarkedLog
+}
+
 // removeDeparted returns the pending members of seal without those that have departed. While no
 // member is heard they stay listed, so that a seal never becomes final at a length that nobody knows.
 func removeDeparted(seal cluster.Seal, epoch *cluster.Projection, chain *cluster.Chain, heard map[string]rangeset.Set) []string {

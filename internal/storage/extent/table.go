@@ -48,6 +48,8 @@ type Config struct {
 	OnChange func(e *Extent, file segment.Segment, isPack bool)
 	// FindRetainedNames is called with Mutex held, and returns LogState.RetainedNames.
 	FindRetainedNames func(cluster.EpochID) *index.RetainedNames
+	// FindMark returns the persist mark of a log, or 0.
+	FindMark func(cluster.EpochID) uint64
 	// MayHaveImitations reports whether a payload in a log may be a valid batch for its position.
 	MayHaveImitations func(cluster.EpochID) bool
 }

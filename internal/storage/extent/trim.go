@@ -74,6 +74,7 @@ func (t *Table) trimClosedSegment(g segment.Segment) error {
 		t.RecordFileEnd(last, syncedEnd)
 		return nil
 	}
+	mark := t.config.FindMark(g.Log)
 	if last.Extent != nil && last.Builder == nil {
 		// A segment is trimmed before it is cataloged. So a power loss has reverted that, or the file is
 		// an older version, which has old content inside its extents. Its new length will prove nothing.
@@ -83,11 +84,11 @@ func (t *Table) trimClosedSegment(g segment.Segment) error {
 			}
 		})
 		// A lasting read error inside an extent must not keep the rest of the file from being examined.
-		if err := g.Trim(end-g.Start, g.Start); !disk.IsDamage(err) {
+		if err := g.Trim(end-g.Start, g.Start, mark); !disk.IsDamage(err) {
 			return err
 		}
 	}
-	return g.Trim(end-g.Start, syncedEnd)
+	return g.Trim(end-g.Start, syncedEnd, mark)
 }
 
 // RecordFileEnd notes that the file of view, a closed extent, ends at the log offset end.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -35,7 +36,8 @@ type logMarks struct {
 // Set holds one server's marks of the logs without a final seal. It is safe for concurrent use, and
 // holds its mutex only while it calls task.Group or the argument of RemoveFinal.
 type Set struct {
-	config Config
+	config        Config
+	slowDiskCount atomic.Int64
 
 	mutex   sync.Mutex
 	logs    []*logMarks

@@ -36,8 +36,8 @@ func (g Segment) Truncate(end uint64) error {
 }
 
 // Trim removes the old content from g, which has fileBytes and no writer. Its bytes below the log
-// offset syncedEnd are known to be new. It does nothing to a file without a footer or its copy.
-func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
+// offset syncedEnd are known to be new, and no batch below mark is torn. It does nothing to a file without a footer or its copy.
+func (g Segment) Trim(fileBytes, syncedEnd, mark uint64) error {
 	f, isValid, err := g.findFooter(fileBytes, syncedEnd)
 	if !isValid {
 		return err
@@ -65,7 +65,7 @@ func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := t.clearOldSectors(file, suspects); err != nil {
+	if err := t.clearOldSectors(file, suspects.Subtract(rangeset.Set{}.Add(rangeset.Range{End: mark}))); err != nil {
 		return err
 	}
 	return g.Truncate(end)

@@ -21,7 +21,7 @@ var (
 		memoryfilesystem.OperationAllocate, memoryfilesystem.OperationTruncate, memoryfilesystem.OperationMeasureSpace,
 	}
 	// fileClasses are the results of classifyFile, in the proportion in which faults hit them.
-	fileClasses = []string{"segment", "segment", "segment", "pack", "pack", "index", "catalog", "projection"}
+	fileClasses = []string{"segment", "segment", "segment", "pack", "pack", "index", "catalog", "projection", "mark"}
 )
 
 var fullDiskFault = fault{name: "full disk", probability: 0.15, areas: areaDevice, inject: (*simulation).fillDisks}
@@ -185,6 +185,10 @@ func (s *simulation) emptyDirectories(m *machine, directories []string) {
 func (s *simulation) recordLoss(m *machine, kind string, target any) {
 	s.counters["loss: "+kind]++
 	s.recordInstant(&m.storageFaults)
+	m.ledger.lossEpoch = math.MaxUint64
+	if chain := s.findChain(m); chain != nil {
+		m.ledger.lossEpoch = uint64(len(s.registry.histories[chain.ID]))
+	}
 	s.tracef("%s suffers %s: %v", m.name, kind, target)
 }
 
@@ -253,7 +257,9 @@ func (s *simulation) damageFiles(m *machine) {
 }
 
 func classifyFile(path string) string {
-	switch {
+	switch _, isMark := parseMarkPath(path); {
+	case isMark:
+		return "mark"
 	case strings.HasSuffix(path, segmentSuffix):
 		return "segment"
 	case strings.HasSuffix(path, packSuffix):

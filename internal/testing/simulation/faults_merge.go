@@ -38,10 +38,7 @@ func (s *simulation) damageEveryCopy(target *machine) {
 			s.injection.lossEpochs[s.findChain(m).ID] = b.epoch
 			s.injection.unmergedBatches[s.findChain(m).ID] = []batchID{b.getID()}
 		}
-		s.runConcurrently(len(group), func(index int) {
-			s.hold()
-			s.startServer(group[index])
-		})
+		s.restartSeparately(group)
 	})
 }
 

@@ -51,7 +51,7 @@ func (f *fault) computeProbability(focus area) float64 {
 func drawFaults(s *scheduler.Scheduler, p *profile) []*fault {
 	var enabled []*fault
 	for len(enabled) == 0 {
-		for _, f := range slices.Concat(processFaults, networkFaults, diskFaults, mapFaults, archiveFaults) {
+		for _, f := range slices.Concat(processFaults, networkFaults, diskFaults, markFaults, mapFaults, archiveFaults) {
 			if (f.isAllowed == nil || f.isAllowed(p)) && s.DrawBool(f.computeProbability(p.focus)) {
 				enabled = append(enabled, f)
 			}
@@ -66,6 +66,7 @@ type event string
 const (
 	eventBatch           event = "batch sent"
 	eventSync            event = "sync started"
+	eventMark            event = "mark written"
 	eventDurable         event = "durable position sent"
 	eventWatermark       event = "watermark sent"
 	eventReceipt         event = "receipt sent"
@@ -87,7 +88,7 @@ const (
 )
 
 var (
-	dataEvents   = []event{eventBatch, eventSync, eventDurable, eventWatermark, eventReceipt, eventConfirm, eventFileCreated}
+	dataEvents   = []event{eventBatch, eventSync, eventMark, eventDurable, eventWatermark, eventReceipt, eventConfirm, eventFileCreated}
 	changeEvents = []event{eventSeal, eventSeal, eventFill, eventFetch, eventProposal, eventCommit}
 	repairEvents = []event{eventSegmentRead, eventSegmentRestored, eventSegmentRemoved, eventFetch, eventSeal}
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -138,6 +139,9 @@ func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
 			watermark, _ := protocol.DecodeOffset(f.body) // Servers send only valid frames.
 			s.monitor.watermarks[log] = max(s.monitor.watermarks[log], watermark)
 			sender.replicatedLogs[log] = true
+			if err := s.checkMarks(log, watermark); err != nil {
+				s.failf("watermark of %s: %w", sender.name, err)
+			}
 		}
 		if f.frameType == protocol.TypeReplicate {
 			sender.replicatedLogs[protocol.ReadEpoch(codec.NewDecoder(f.body))] = true
@@ -195,7 +199,7 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	if file, err := protocol.ParseFileName(receipt.File); err == nil && file.Epoch.Number < request.epoch {
 		s.counters[fmt.Sprintf("protocol: receipt for a file of an earlier epoch, %s", describeWrite(request.write))]++
 	}
-	return s.checkCopies(request, receipt)
+	return errors.Join(s.checkCopies(request, receipt), s.checkReceiptMarks(request, receipt))
 }
 
 func describeWrite(write *protocol.WriteRequest) string {

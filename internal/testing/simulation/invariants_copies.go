@@ -62,6 +62,9 @@ func (s *simulation) checkSealReport(sender *machine, request sealRequest, respo
 			continue
 		}
 		s.counters["seal: report checked against the disks"]++
+		if err := s.checkReportedMark(sender, request.logs[index], log.Mark); err != nil {
+			return err
+		}
 		for _, b := range request.committed[index] {
 			if b.logRange.End > log.Watermark && !log.Held.Contains(b.logRange) && slices.Contains(scanPath(sender.disks, b.path), b) {
 				return fmt.Errorf("R12: %+v omits the committed batch %v, which is intact in %s", report, b.logRange, b.path)

@@ -15,6 +15,10 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 		return fmt.Errorf("R11: epoch %d has parent %v, expected %v", next.Epoch, next.Parent, parent.ID())
 	}
 	s.counters[fmt.Sprintf("projection: %d members", len(next.Members))]++
+	s.counters[fmt.Sprintf("projection: log format %d", next.LogFormat())]++
+	if next.HasMarks() && s.registry.clusterMap.SelectFormat() < cluster.MarkFormat {
+		return fmt.Errorf("R1: epoch %d has marks, but the map has format %d", next.Epoch, s.registry.clusterMap.SelectFormat())
+	}
 	if next.Tail() != next.Members[len(next.Members)-1] {
 		s.counters["projection: repairing member"]++
 	}
@@ -37,6 +41,9 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 			return err
 		}
 		added := rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
+		if err := s.checkMarkedExtension(next, sealed, added); err != nil {
+			return err
+		}
 		uncommitted := s.findMissing(sealed, sealed.ID(), added, 0)
 		uncopied := s.findMissing(next, sealed.ID(), added, parent.Epoch)
 		if len(uncommitted) > 0 {

@@ -43,6 +43,13 @@ type ledger struct {
 	inheritableDamage map[string]rangeset.Set
 	// removalEpochs holds, for each batch that a fault removed, the chain's latest epoch at that time.
 	removalEpochs map[batchID]uint64
+	// lossEpoch is the chain's latest epoch at the last loss of any file.
+	lossEpoch uint64
+	// syncedRanges is the union of copies, by log.
+	syncedRanges map[cluster.EpochID]rangeset.Set
+	// marks holds the highest synced mark of each log, and markPaths the files that have had one.
+	marks     map[cluster.EpochID]uint64
+	markPaths map[string]bool
 }
 
 type syncedCopy struct {
@@ -55,11 +62,13 @@ func newLedger() ledger {
 	return ledger{
 		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
 		damagedPackBlocks: map[packStart]rangeset.Set{}, inheritableDamage: map[string]rangeset.Set{}, syncedLengths: map[string]uint64{},
+		syncedRanges: map[cluster.EpochID]rangeset.Set{}, marks: map[cluster.EpochID]uint64{}, markPaths: map[string]bool{},
 	}
 }
 
 func (l *ledger) addCopy(b storedBatch, syncTime time.Duration) {
 	l.copies[b.getID()] = append(l.copies[b.getID()], syncedCopy{b.path, b.fileRange, syncTime})
+	l.syncedRanges[b.log] = l.syncedRanges[b.log].Add(b.logRange)
 }
 
 func (l *ledger) addDamagedPackCopy(b storedBatch, time time.Duration) {
@@ -109,7 +118,7 @@ type observedDisks struct {
 	filesystem.FileSystem
 	simulation *simulation
 	machine    *machine
-	// failedPaths are the segments on which a write or its sync has failed.
+	// failedPaths are the segments and mark files on which a write or its sync has failed.
 	failedPaths map[string]bool
 }
 
@@ -125,6 +134,9 @@ func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.Fi
 			d.machine.ledger.inheritableDamage[path] = nil
 		}
 		return temporaryPack{file}, nil
+	}
+	if log, isMark := parseMarkPath(path); err == nil && isMark && isWriter {
+		return &observedMarks{File: file, disks: d, path: path, log: log}, nil
 	}
 	segmentPath := strings.TrimSuffix(path, ".tmp")
 	if err == nil && !isWriter && written != nil && flags&filesystem.Update != 0 {
@@ -187,11 +199,11 @@ func (g *observedSegment) WriteBuffers(buffers [][]byte, offset int64) error {
 		g.unsynced = append(g.unsynced, stored)
 		g.disks.simulation.observeBatch(b)
 	})
-	return g.runOperation("writes", func() error { return g.File.WriteBuffers(buffers, offset) })
+	return g.disks.runOperation(g.path, "writes", func() error { return g.File.WriteBuffers(buffers, offset) })
 }
 
 func (g *observedSegment) Sync() error {
-	if err := g.runOperation("syncs", g.File.Sync); err != nil {
+	if err := g.disks.runOperation(g.path, "syncs", g.File.Sync); err != nil {
 		return err
 	}
 	for _, b := range g.unsynced {
@@ -203,16 +215,16 @@ func (g *observedSegment) Sync() error {
 	return nil
 }
 
-// runOperation verifies that the segment is not used after an error, since a later
+// runOperation verifies that the segment or mark file at path is not used after an error, since a later
 // sync can succeed although the device lacks the earlier bytes.
-func (g *observedSegment) runOperation(verb string, operation func() error) error {
-	if g.disks.failedPaths[g.path] {
-		g.disks.simulation.failf("R5: %s %s %s after a write or sync of it failed", g.disks.machine.name, verb, g.path)
+func (d *observedDisks) runOperation(path, verb string, operation func() error) error {
+	if d.failedPaths[path] {
+		d.simulation.failf("R5: %s %s %s after a write or sync of it failed", d.machine.name, verb, path)
 	}
 	err := operation()
 	if err != nil {
-		g.disks.simulation.counters["storage: segment write or sync failed"]++
-		g.disks.failedPaths[g.path] = true
+		d.simulation.counters["storage: "+classifyFile(path)+" write or sync failed"]++
+		d.failedPaths[path] = true
 	}
 	return err
 }

@@ -49,6 +49,8 @@ type machine struct {
 	initialBatches []storedBatch
 	// replicatedLogs are those for which process has opened or accepted a replication stream.
 	replicatedLogs map[cluster.EpochID]bool
+	// markWrites has the logs of which process has written a mark, with true while one is in flight.
+	markWrites map[cluster.EpochID]bool
 	// isClaimed is true while a fault controls the process and the directories.
 	isClaimed bool
 	// isDestroyed machines never start again.
@@ -172,6 +174,7 @@ func (s *simulation) startServer(m *machine) {
 	m.initialBatches = stored
 	m.progress.nextStep = ""
 	m.replicatedLogs = map[cluster.EpochID]bool{}
+	m.markWrites = map[cluster.EpochID]bool{}
 	clear(m.lostDuplicates)
 	for _, written := range m.overwrites {
 		written.hasWriter, written.isOpened = true, true
@@ -279,6 +282,8 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 		m.failedSegments[m.newestSegments[path]] = true
 	case operation == memoryfilesystem.OperationRemove && err == nil && holdsBatches(path) && !m.failedSegments[path]:
 		return s.checkRemoval(m, path)
+	case operation == memoryfilesystem.OperationRemove && err == nil && classifyFile(path) == "mark":
+		s.checkMarkRemoval(m, path)
 	case operation == memoryfilesystem.OperationSync && err == nil && m.diskFault.corruptsPacks && classifyFile(path) == "temporary pack":
 		return s.corruptPack(m, path)
 	case operation == memoryfilesystem.OperationRead && err == nil && classifyFile(path) == "pack":

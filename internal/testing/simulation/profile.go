@@ -56,6 +56,10 @@ type profile struct {
 	isLossy bool
 	// losesABlock ends the run with the loss of every copy of one block, and what an operator does in the years after.
 	losesABlock bool
+	// losesLastBatch ends the run with the loss of every copy of an acknowledged batch, and of all later ones.
+	losesLastBatch bool
+	// hasOldMap starts the cluster with commit records, as in a rolling upgrade.
+	hasOldMap bool
 	// favorsPowerLoss makes that the usual fault at a step.
 	favorsPowerLoss bool
 	// hasRollback allows a rollback of the registry, and so no replacement of a server.
@@ -101,6 +105,7 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		triggerProbability: pick(s, 0.2, 0.8),
 		isBenign:           s.DrawBool(0.02),
 		isLossy:            s.DrawBool(0.6),
+		hasOldMap:          s.DrawBool(0.15),
 	}
 	if p.isBenign {
 		p.faults = []*fault{&shortPauseFault}
@@ -135,6 +140,9 @@ func drawProfile(s *scheduler.Scheduler) profile {
 	p.hasUpgrade = hasArchive(&p) && s.DrawBool(0.12)
 	if p.hasUpgrade {
 		p.faults = append(p.faults, slices.Repeat([]*fault{&upgradeFault}, 1+len(p.faults)/3)...)
+	}
+	if p.hasOldMap && s.DrawBool(0.5) {
+		p.faults = append(p.faults, &finishUpgradeFault)
 	}
 	if p.focus == 0 && s.DrawBool(0.2) {
 		// Keyed appends move only between full chains, and the workload issues few of them.

@@ -96,10 +96,14 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	if err := s.checkEpochCounts(epochCount); err != nil {
 		return err
 	}
-	if err := s.checkReclamation(); err != nil || !s.profile.losesABlock {
+	switch err := s.checkReclamation(); {
+	case err == nil && s.profile.losesABlock:
+		return s.checkLossOfABlock(auditor)
+	case err == nil && s.profile.losesLastBatch:
+		return s.checkLossOfLastBatch(auditor)
+	default:
 		return err
 	}
-	return s.checkLossOfABlock(auditor)
 }
 
 // checkBesideHaltedChains verifies the replicas of the other chains, and reads each acknowledged write back.

@@ -10,6 +10,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -100,6 +101,10 @@ func runWithProfile(seed uint64, trace io.Writer, createProfile func(*scheduler.
 	if historyErr := s.checkHistory(err == nil); historyErr != nil {
 		err = historyErr
 	}
+	if errors.Is(err, errMarkedBatchLost) {
+		s.counters["mark: run ended by the loss of an unacknowledged batch"]++
+		err = nil
+	}
 	return Result{Err: err, TraceHash: s.TraceHash(), Counters: s.counters, Duration: s.Elapsed()}
 }
 
@@ -148,8 +153,8 @@ func (s *simulation) startCluster() error {
 		groups[index] = s.addServers(cluster.ReplicaCount)
 	}
 	clusterMap := cluster.NewMap(clusterID, groups)
-	if s.profile.instrumentCount > 0 {
-		clusterMap.MinimumFormat = cluster.StreamFormat
+	if !s.profile.hasOldMap || s.profile.instrumentCount > 0 {
+		clusterMap.MinimumFormat = cluster.LatestFormat
 	}
 	clusterMap.FailureTimeoutMilliseconds = uint32(s.profile.failureTimeout.Milliseconds())
 	if s.profile.hasSpare {

@@ -158,6 +158,8 @@ type SealResponse struct {
 	// DiskIDs are the disks that were not declared lost, and LogDiskIDs the log disks among them.
 	DiskIDs    []string `json:"disk_ids,omitempty"`
 	LogDiskIDs []string `json:"log_disk_ids,omitempty"`
+	// HasSlowLogDisk is true if a commit record costs the server less than a persist mark.
+	HasSlowLogDisk bool `json:"has_slow_log_disk,omitempty"`
 	// MapFormat is as in Heartbeat.
 	MapFormat int `json:"map_format,omitempty"`
 	// MissingBytes counts what the server lacks of the logs with a final seal.

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// This file reads persist marks as package mark specifies them, without that package.
+
+const (
+	marksDirectory  = "/marks/"
+	markSlotBytes   = 4096
+	markRecordBytes = 40
+)
+
+// errMarkedBatchLost ends a run without a violation. The chain then needs an operator's waiver.
+var errMarkedBatchLost = errors.New("a fault destroyed the only copy of an unacknowledged batch below a mark")
+
+// parseMarkPath returns the log of a mark file.
+func parseMarkPath(path string) (log cluster.EpochID, isMark bool) {
+	if filepath.Base(filepath.Dir(path)) != filepath.Base(marksDirectory) {
+		return log, false
+	}
+	_, err := fmt.Sscanf(filepath.Base(path), "%d-%x-", &log.Number, &log.Checksum)
+	return log, err == nil
+}
+
+// decodeMark returns the highest mark of log in the intact records of data.
+func decodeMark(data []byte, log cluster.EpochID) (highest uint64) {
+	for sector := range slices.Chunk(data, batch.SectorBytes) {
+		readField := func(index int) uint64 { return binary.LittleEndian.Uint64(sector[8*index:]) }
+		if len(sector) >= markRecordBytes && string(sector[:8]) == "CSPM\x01\x00\x00\x00" && log == (cluster.EpochID{Number: readField(1), Checksum: readField(2)}) &&
+			checksum.Compute(sector[:markRecordBytes-8]) == checksum.Sum(readField(4)) {
+			highest = max(highest, readField(3))
+		}
+	}
+	return highest
+}
+
+// scanMark returns the highest mark of log on m that would survive a power loss.
+func scanMark(m *machine, log cluster.EpochID) (highest uint64) {
+	for _, directory := range m.directories {
+		m.disks.VisitDurable(directory+marksDirectory, func(_ string, data []byte) { highest = max(highest, decodeMark(data, log)) })
+	}
+	return highest
+}
+
+// observedMarks is a mark file that is open for writing.
+type observedMarks struct {
+	filesystem.File
+	disks *observedDisks
+	path  string
+	log   cluster.EpochID
+	// slots has the last mark that was written to each slot.
+	slots   [2]uint64
+	pending uint64
+}
+
+func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
+	s, m, data := f.disks.simulation, f.disks.machine, slices.Concat(buffers...)
+	index := offset / markSlotBytes
+	f.pending = decodeMark(data, f.log)
+	switch {
+	case !m.ledger.syncedRanges[f.log].Contains(rangeset.Range{End: f.pending}):
+		s.failf("R1: %s writes the mark %d to %s, but has synced only %v", m.name, f.pending, f.path, m.ledger.syncedRanges[f.log])
+	case m.markWrites[f.log]:
+		s.failf("R1: %s writes to %s while another mark is in flight", m.name, f.path)
+	case f.slots[index] > f.slots[1-index] || len(data) > markSlotBytes && f.slots[0] > 0:
+		s.failf("R1: %s overwrites the newest slot of %s", m.name, f.path)
+	}
+	for written := range int64(len(data) / markSlotBytes) {
+		f.slots[index+written] = f.pending
+	}
+	m.markWrites[f.log] = true
+	err := f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
+	m.markWrites[f.log] = err == nil
+	return err
+}
+
+func (f *observedMarks) Sync() error {
+	m := f.disks.machine
+	f.disks.simulation.notifyEvent(eventMark, m)
+	err := f.disks.runOperation(f.path, "syncs", f.File.Sync)
+	m.markWrites[f.log] = false
+	if err == nil {
+		m.ledger.marks[f.log] = max(m.ledger.marks[f.log], f.pending)
+		m.ledger.markPaths[f.path] = true
+	}
+	return err
+}
+
+// checkMarks verifies that every member of log has a mark of at least offset, if its epoch has marks.
+func (s *simulation) checkMarks(log cluster.EpochID, offset uint64) error {
+	projection := s.registry.projections[log]
+	if projection == nil || !projection.HasMarks() {
+		return nil
+	}
+	s.counters["mark: checked on every member"]++
+	for _, member := range projection.Members {
+		m := s.findMachine(member.Name)
+		stored := scanMark(m, log)
+		isExcused := m.ledger.marks[log] >= offset && (m.ledger.lossEpoch >= log.Number || s.wasSealedFinally(log))
+		if stored < offset && !isExcused {
+			return fmt.Errorf("R1: offset %d of log %v counts as committed, but the mark of %s is %d", offset, log, m.name, stored)
+		}
+	}
+	return nil
+}
+
+// checkReceiptMarks calls checkMarks for a record that only the log of the request's epoch has. For another record, a seal stands for the marks.
+func (s *simulation) checkReceiptMarks(request dataRequest, receipt protocol.Receipt) (err error) {
+	for _, id := range s.records.byReceipt[receiptKey{receipt.File, receipt.Offset, receipt.Length, receipt.Checksum}] {
+		if s.registry.projections[id.log].Chain != request.chain {
+			continue
+		}
+		if id.log != request.write.Epoch {
+			return nil
+		}
+		if err = s.checkMarks(id.log, id.logRange.End); err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// wasSealedFinally reports whether any branch has a final seal of log.
+func (s *simulation) wasSealedFinally(log cluster.EpochID) bool {
+	for _, projection := range s.registry.projections {
+		if slices.ContainsFunc(projection.Seals, func(seal cluster.Seal) bool { return seal.Epoch == log.Number && seal.IsFinal() }) {
+			if _, isAncestor := s.registry.findSealAt(projection, log); isAncestor {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *simulation) checkMarkRemoval(m *machine, path string) {
+	s.counters["mark: removal checked"]++
+	if log, _ := parseMarkPath(path); m.ledger.markPaths[path] && !s.wasSealedFinally(log) {
+		s.failf("R12: %s deletes %s before its seal is final", m.name, path)
+	}
+}
+
+// checkReportedMark verifies that a restarted server which counts as heard reports the mark on its disks.
+func (s *simulation) checkReportedMark(sender *machine, log cluster.EpochID, reported uint64) error {
+	_, hasWritten := sender.markWrites[log]
+	if stored := scanMark(sender, log); !hasWritten && reported < stored {
+		return fmt.Errorf("R12: the reported mark of log %v is %d, but %d is on the disks", log, reported, stored)
+	}
+	return nil
+}
+
+// checkMarkedExtension examines the range that next adds to the seal of sealed. No member may have an uncommitted part
+// of it only if a member synced that part, and a fault destroyed it there. The result is then errMarkedBatchLost.
+func (s *simulation) checkMarkedExtension(next, sealed *cluster.Projection, added rangeset.Range) error {
+	log := sealed.ID()
+	added.Start = max(added.Start, s.monitor.watermarks[log])
+	if !sealed.HasMarks() || added.IsEmpty() {
+		return nil
+	}
+	var held, destroyed rangeset.Set
+	for _, member := range next.Members {
+		held = held.Union(collectRanges(scanLog(s.findMachine(member.Name), log))[log.Number])
+	}
+	for _, member := range sealed.Members {
+		destroyed = destroyed.Union(s.findMachine(member.Name).ledger.collectLostRanges(log, 0))
+	}
+	lost := held.Gaps(added)
+	if unexplained := lost.Subtract(destroyed); len(unexplained) > 0 {
+		return fmt.Errorf("R11: the seal of log %v includes %v, which no member has and no fault destroyed", log, unexplained)
+	}
+	if len(lost) > 0 {
+		return errMarkedBatchLost
+	}
+	return nil
+}
