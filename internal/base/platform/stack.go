@@ -6,10 +6,15 @@ const deepStackBytes = 12 << 10
 
 // GrowStack enlarges the stack of a new task that will make deep calls. That takes
 // one copy of a few frames, instead of several copies of many.
-func GrowStack() { useStack(0) }
+func GrowStack() { useStack(-1) }
 
+// useStack reserves its frame on entry, but clears and reads it only for a valid index.
+//
 //go:noinline
 func useStack(index int) byte {
+	if index < 0 {
+		return 0
+	}
 	var frame [deepStackBytes]byte
 	frame[index] = 1
 	return frame[len(frame)-1-index]

@@ -245,8 +245,10 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 	}
 	accepted.Storage = storage
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
-	r.successor.SendBatch(accepted.Offset, storage)
+	// Go runs the task that was woken last on this thread, and the others once a sleeping thread has woken.
+	// The successors have further to go than the writer.
 	r.wakeWriter()
+	r.successor.SendBatch(accepted.Offset, storage)
 }
 
 // headLog implements batcher.Log.
