@@ -2,6 +2,7 @@ package head
 
 import (
 	"hash/maphash"
+	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -12,21 +13,18 @@ import (
 const attemptHistorySize = 128 << 10
 
 // attemptHistory recognizes delayed attempts, which the index cannot deduplicate. The
-// attempts that it compares name the same epoch, so one head process sees both. It is not
-// safe for concurrent use.
+// attempts that it compares name the same epoch, so one head process sees both. Only isFenced
+// and isRetried may be called concurrently.
 //
 // A client states its own request IDs, and can learn others from listings. What it states
-// therefore affects only its own prefix, or the tokens with its own scopes.
+// therefore affects only its own prefix.
 type attemptHistory struct {
-	// seed hashes the prefixes and scopes, so that an entry has a fixed size.
+	// seed hashes the prefixes, so that an entry has a fixed size.
 	seed maphash.Seed
 	// retried holds the IDs of retries. A first attempt is not looked up, so it must not
 	// be stored after its retry. The value is true if the request is fenced: its client may
 	// have sent it to another chain, so no retry is stored either.
 	retried *simplelru.LRU[prefixedRequest, bool]
-	// acknowledged holds each writer's highest acknowledged sequence. The index forgets
-	// the IDs up to it, so a miss proves nothing about them.
-	acknowledged *simplelru.LRU[scopedWriter, uint64]
 }
 
 type prefixedRequest struct {
@@ -34,28 +32,13 @@ type prefixedRequest struct {
 	prefixHash uint64
 }
 
-type scopedWriter struct {
-	writer     record.Digest
-	scopesHash uint64
-}
-
 func newAttemptHistory() attemptHistory {
-	// The size is valid.
-	retried, _ := simplelru.NewLRU[prefixedRequest, bool](attemptHistorySize, nil)
-	acknowledged, _ := simplelru.NewLRU[scopedWriter, uint64](attemptHistorySize, nil)
-	return attemptHistory{maphash.MakeSeed(), retried, acknowledged}
+	retried, _ := simplelru.NewLRU[prefixedRequest, bool](attemptHistorySize, nil) // The size is valid.
+	return attemptHistory{maphash.MakeSeed(), retried}
 }
 
 func (h *attemptHistory) identifyRequest(w *Write) prefixedRequest {
 	return prefixedRequest{w.Record.Request, maphash.String(h.seed, w.Name)}
-}
-
-func (h *attemptHistory) identifyWriter(w *Write) scopedWriter {
-	id := scopedWriter{writer: w.Record.Request.Writer}
-	for _, scope := range w.Scopes {
-		id.scopesHash += maphash.String(h.seed, scope)
-	}
-	return id
 }
 
 func (h *attemptHistory) recordRetry(w *Write) { h.retried.Add(h.identifyRequest(w), h.isFenced(w)) }
@@ -71,15 +54,52 @@ func (h *attemptHistory) isRetried(w *Write) bool {
 	return h.retried.Len() > 0 && h.retried.Contains(h.identifyRequest(w))
 }
 
-func (h *attemptHistory) recordAcknowledgment(w *Write) {
-	writer := h.identifyWriter(w)
-	sequence, _ := h.acknowledged.Peek(writer)
-	if w.Acknowledged > sequence {
-		h.acknowledged.Add(writer, w.Acknowledged)
+// acknowledgmentTable holds each writer's highest acknowledged sequence. The index forgets the IDs up to it,
+// so a miss proves nothing about them. What a client states affects only the tokens with its own scopes.
+// It is safe for concurrent use.
+type acknowledgmentTable struct {
+	// seed hashes the scopes, so that an entry has a fixed size.
+	seed      maphash.Seed
+	mutex     sync.Mutex
+	sequences *simplelru.LRU[scopedWriter, *uint64]
+}
+
+type scopedWriter struct {
+	writer     record.Digest
+	scopesHash uint64
+}
+
+func newAcknowledgmentTable() *acknowledgmentTable {
+	sequences, _ := simplelru.NewLRU[scopedWriter, *uint64](attemptHistorySize, nil) // The size is valid.
+	return &acknowledgmentTable{seed: maphash.MakeSeed(), sequences: sequences}
+}
+
+func (t *acknowledgmentTable) identifyWriter(w *Write) scopedWriter {
+	id := scopedWriter{writer: w.Record.Request.Writer}
+	for _, scope := range w.Scopes {
+		id.scopesHash += maphash.String(t.seed, scope)
+	}
+	return id
+}
+
+func (t *acknowledgmentTable) recordAcknowledgment(w *Write) {
+	if w.Acknowledged == 0 {
+		return
+	}
+	writer := t.identifyWriter(w)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if sequence, isKnown := t.sequences.Get(writer); isKnown {
+		*sequence = max(*sequence, w.Acknowledged)
+	} else {
+		t.sequences.Add(writer, new(w.Acknowledged))
 	}
 }
 
-func (h *attemptHistory) isAcknowledged(w *Write) bool {
-	sequence, _ := h.acknowledged.Peek(h.identifyWriter(w))
-	return w.Record.Request.Sequence <= sequence
+func (t *acknowledgmentTable) isAcknowledged(w *Write) bool {
+	writer := t.identifyWriter(w)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sequence, isKnown := t.sequences.Peek(writer)
+	return isKnown && w.Record.Request.Sequence <= *sequence
 }

@@ -81,10 +81,8 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	// A restarted stream writer resends what its spool still has, and needs a receipt for it.
-	if original == nil && h.attempts.isAcknowledged(w) && !w.IsStreamPart() {
+	if original == nil && h.acknowledgments.isAcknowledged(w) && !w.IsStreamPart() {
 		return nil, protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived after its writer had acknowledged it", w.Record.Request.Sequence)
 	}
 	return original, nil

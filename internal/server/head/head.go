@@ -29,14 +29,16 @@ type Head struct {
 	Config
 	claims claimTable
 
-	// mutex orders each first attempt against the retries of the same request.
-	mutex    sync.Mutex
-	attempts attemptHistory
+	// mutex guards attempts, and orders each first attempt against the retries of the same request.
+	// First attempts share it.
+	mutex           sync.RWMutex
+	attempts        attemptHistory
+	acknowledgments *acknowledgmentTable
 }
 
 // New returns the write path of a server.
 func New(config Config) *Head {
-	return &Head{Config: config, claims: claimTable{runtime: config.Runtime}, attempts: newAttemptHistory()}
+	return &Head{Config: config, claims: claimTable{runtime: config.Runtime}, attempts: newAttemptHistory(), acknowledgments: newAcknowledgmentTable()}
 }
 
 // Write is one request on its way through the head.
@@ -104,13 +106,12 @@ func (h *Head) admitWrite(w *Write) error {
 	if err := h.checkRole(w.view); err != nil {
 		return err
 	}
-	h.mutex.Lock()
-	h.attempts.recordAcknowledgment(w)
+	h.acknowledgments.recordAcknowledgment(w)
 	if w.needsLookup() {
-		h.mutex.Unlock()
 		return h.admitAfterLookup(w)
 	}
-	defer h.mutex.Unlock()
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
 	if h.attempts.isRetried(w) {
 		return protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived before its first attempt", w.Record.Request.Sequence)
 	}

@@ -147,7 +147,7 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		{"retry after an acknowledgment from another scope", func(f *fixture) {
 			foreign := f.write
 			foreign.Scopes, foreign.Acknowledged = []string{"other"}, 1<<40
-			f.head.attempts.recordAcknowledgment(&foreign)
+			f.head.acknowledgments.recordAcknowledgment(&foreign)
 			f.write.IsRetry = true
 		}, submitted},
 
@@ -195,10 +195,10 @@ func TestOutcomeIsAbsentOnlyWithProof(t *testing.T) {
 }
 
 func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {
-	history, write := newAttemptHistory(), &Write{Scopes: []string{"lab1"}}
+	table, write := newAcknowledgmentTable(), &Write{Scopes: []string{"lab1"}}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		write.Acknowledged++
-		history.recordAcknowledgment(write)
+		table.recordAcknowledgment(write)
 	})
 	if allocationCount != 0 {
 		t.Errorf("allocations per acknowledgment = %v, expected 0", allocationCount)
@@ -206,11 +206,11 @@ func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {
 }
 
 func BenchmarkRecordAcknowledgment(b *testing.B) {
-	history, write := newAttemptHistory(), &Write{Scopes: []string{"lab1"}}
+	table, write := newAcknowledgmentTable(), &Write{Scopes: []string{"lab1"}}
 	b.ReportAllocs()
 	for b.Loop() {
 		write.Acknowledged++
 		write.Record.Request.Writer[0]++
-		history.recordAcknowledgment(write)
+		table.recordAcknowledgment(write)
 	}
 }

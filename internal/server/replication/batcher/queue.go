@@ -143,10 +143,19 @@ func (q *writeQueue) isSettledThrough(sequence uint64) bool {
 // Submit queues a write on the head of a writable epoch. For an append or a
 // reservation, Record.Name is the prefix.
 func (b *Batcher) Submit(write Write) error {
+	isBuilderDue, err := b.queueWrite(write)
+	// Waking a task can take a system call, for which the other connections need not wait.
+	if isBuilderDue {
+		b.builderSignal.Notify()
+	}
+	return err
+}
+
+func (b *Batcher) queueWrite(write Write) (isBuilderDue bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.config.Log.IsSealed() {
-		return ErrSealed
+		return false, ErrSealed
 	}
 	queue := &b.smallWrites
 	if len(write.Payload) > largeWriteBytes {
@@ -158,10 +167,7 @@ func (b *Batcher) Submit(write Write) error {
 	queue.push(write)
 	b.writers.addWriter(&write.Record.Request.Writer)
 	// The first write starts the builder's timers.
-	if queue.countWrites() == 1 || b.isReady(queue, false) {
-		b.builderSignal.Notify()
-	}
-	return nil
+	return queue.countWrites() == 1 || b.isReady(queue, false), nil
 }
 
 // WaitForSubmitted waits until every write that was submitted before the call is
