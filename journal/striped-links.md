@@ -1,5 +1,7 @@
 # Several connections between neighbors
 
+[Lanes](lanes.md) have since replaced the stripes, and keep their figures for long links.
+
 ## Problem
 
 On three machines, mixed appends ran at 0.85 to 1.2 times NATS. The first guess was the head's fixed batch sizes and depth. But the stream to the successor had
