@@ -19,7 +19,7 @@ const (
 
 // readSlots has one element per thread that waits for a small buffered read. Its capacity
 // leaves most of the runtime's processors to runnable tasks.
-var readSlots = make(chan struct{}, max(3, min(runtime.GOMAXPROCS(0), platform.MaxReadingProcessorCount)*3/8))
+var readSlots = make(chan struct{}, max(3, min(runtime.GOMAXPROCS(0), platform.MaxProcessorCount)*3/8))
 
 // bufferedFile is read through the page cache.
 //

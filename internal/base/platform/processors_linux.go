@@ -13,8 +13,9 @@ import (
 // single one, the thread that read a batch also builds, forwards and writes it. So a server uses only
 // the processors that its load needs. See journal/run-to-completion.md.
 const (
-	// A server with less than minSpareCores unused takes all processors. After shrinkDelay it
-	// keeps enough for its peak and targetSpareCores.
+	// A server with less than minSpareCores unused takes maxCount processors, or overloadCount if it had those.
+	// After shrinkDelay it keeps enough for its peak and targetSpareCores. Both margins are per core
+	// in use, if that is more than one, since a batch needs several processors at once. See journal/append-path.md.
 	minSpareCores    = 0.25
 	targetSpareCores = 0.4
 	shrinkDelay      = 500 * time.Millisecond
@@ -26,17 +27,17 @@ const (
 	// After more blocking calls than sporadicCallCount, the next interval keeps all processors too.
 	sporadicCallCount = 16
 	// More than frequentCallCount are uncached reads at 20,000 a second. The threads that wait for
-	// them hold processors, so the server gets up to MaxReadingProcessorCount. See journal/cold-reads.md.
+	// them hold processors, so the server gets up to MaxProcessorCount. See journal/cold-reads.md.
 	frequentCallCount = 1000
-	// MaxReadingProcessorCount is the most processors that a server takes.
-	MaxReadingProcessorCount = 16
+	// MaxProcessorCount is the most processors that a server takes.
+	MaxProcessorCount = 16
 )
 
 // processorSizer chooses GOMAXPROCS from samples of the CPU usage.
 type processorSizer struct {
 	count, maxCount int
-	// readingCount is the count for frequent blocking calls, if that exceeds maxCount.
-	readingCount int
+	// overloadCount is the count for frequent blocking calls and for a load that maxCount cannot carry, if it exceeds that.
+	overloadCount int
 	// peakCores is the highest usage of the last peakAge.
 	peakCores float64
 	peakAge   time.Duration
@@ -46,14 +47,17 @@ type processorSizer struct {
 func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	s.peakCores = max(s.peakCores, cores)
 	s.peakAge += interval
-	switch {
-	case cores < idleCores || cores+minSpareCores > float64(s.count):
-		*s = processorSizer{count: s.maxCount, maxCount: s.maxCount, readingCount: s.readingCount}
+	switch isShort := cores+minSpareCores*max(cores, 1) > float64(s.count); {
+	case isShort && s.count >= s.maxCount:
+		s.setCount(max(s.maxCount, s.overloadCount))
+	case isShort || cores < idleCores:
+		s.setCount(s.maxCount)
 	case s.peakAge >= shrinkDelay:
-		neededCount := int(math.Ceil(s.peakCores + targetSpareCores))
-		*s = processorSizer{count: min(s.count, neededCount), maxCount: s.maxCount, readingCount: s.readingCount}
+		s.setCount(min(s.count, int(math.Ceil(s.peakCores+targetSpareCores*max(s.peakCores, 1)))))
 	}
 }
+
+func (s *processorSizer) setCount(count int) { s.count, s.peakCores, s.peakAge = count, 0, 0 }
 
 func measureCPUTime() time.Duration {
 	var usage syscall.Rusage
@@ -97,17 +101,17 @@ func (l *processorLimit) apply(sizer *processorSizer) {
 	callCount := l.blockingCallCount.Swap(0)
 	switch {
 	case callCount > frequentCallCount:
-		count, liftedCount = max(sizer.maxCount, sizer.readingCount), 0
-	case callCount > sporadicCallCount || count == sizer.maxCount:
-		count, liftedCount = sizer.maxCount, 0
+		count, liftedCount = max(sizer.maxCount, sizer.overloadCount), 0
+	case callCount > sporadicCallCount || count >= sizer.maxCount:
+		count, liftedCount = max(count, sizer.maxCount), 0
 	}
 	l.liftedCount.Store(int64(liftedCount))
 	runtime.GOMAXPROCS(count)
 }
 
-// AdjustProcessorCount keeps GOMAXPROCS between 1 and maxCount, except under many uncached reads. It never returns.
+// AdjustProcessorCount keeps GOMAXPROCS between 1 and maxCount, except under a load that needs more. It never returns.
 func AdjustProcessorCount(maxCount int) {
-	sizer := processorSizer{count: maxCount, maxCount: maxCount, readingCount: min(runtime.GOMAXPROCS(0), MaxReadingProcessorCount)}
+	sizer := processorSizer{count: maxCount, maxCount: maxCount, overloadCount: min(runtime.GOMAXPROCS(0), MaxProcessorCount)}
 	lastTime, lastCPUTime := time.Now(), measureCPUTime()
 	for interval := busySampleInterval; ; {
 		processors.apply(&sizer)

@@ -21,11 +21,15 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		{"one peak", 8, append(repeat(0.1, sampleCount-1), 2), 3},
 		{"old peak", 8, append([]float64{2}, repeat(0.1, 2*sampleCount-1)...), 1},
 		{"burst", 1, []float64{0.8}, 8},
+		{"steady high load", 8, repeat(4, 3*sampleCount), 6},
+		{"overload", 1, []float64{1, 7}, 16},
+		{"steady overload", 8, append([]float64{7}, repeat(9, 3*sampleCount)...), 13},
+		{"end of an overload", 16, repeat(0.1, sampleCount), 1},
 		{"between the thresholds", 1, repeat(0.7, 3*sampleCount), 1},
 		{"burst restarts the delay", 1, slices.Concat(repeat(0.1, sampleCount-2), []float64{1}, repeat(0.1, sampleCount-1)), 8},
 	}
 	for _, testCase := range testCases {
-		sizer := processorSizer{count: testCase.count, maxCount: 8}
+		sizer := processorSizer{count: testCase.count, maxCount: 8, overloadCount: 16}
 		for _, cores := range testCase.samples {
 			sizer.recordUsage(cores, busySampleInterval)
 		}
@@ -36,7 +40,7 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 }
 
 func TestBlockingCallsGetAllProcessors(t *testing.T) {
-	sizer := &processorSizer{count: 1, maxCount: 3, readingCount: 5}
+	sizer := &processorSizer{count: 1, maxCount: 3, overloadCount: 5}
 	defer processors.apply(&processorSizer{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)})
 	processors.apply(sizer)
 	for _, testCase := range []struct{ callCount, expectedDuring, expectedAfter int }{{0, 1, 1}, {sporadicCallCount, 3, 1}, {sporadicCallCount + 1, 3, 3}, {frequentCallCount + 1, 3, 5}, {frequentCallCount, 5, 3}, {0, 3, 1}} {
