@@ -78,9 +78,10 @@ type Batcher struct {
 	// changed is broadcast when writes are committed, canceled or failed.
 	changed                  platform.Condition
 	smallWrites, largeWrites writeQueue
-	// window holds the batches above the watermark, which have uncommittedBytes.
-	window           []pendingBatch
-	uncommittedBytes uint64
+	// window holds the batches above the watermark, which have uncommittedBytes and uncommittedWriteCount.
+	window                []pendingBatch
+	uncommittedBytes      uint64
+	uncommittedWriteCount int
 	// unrecorded holds the committed batches with writes whose commit is not recorded.
 	unrecorded []pendingBatch
 	// committedWritesEnd is the end of the last committed batch with writes.
@@ -127,6 +128,7 @@ func (b *Batcher) addToWindow(pending pendingBatch) bool {
 	}
 	b.window = append(b.window, pending)
 	b.uncommittedBytes += uint64(len(pending.Bytes))
+	b.uncommittedWriteCount += len(pending.writes)
 	return true
 }
 
@@ -155,6 +157,7 @@ func (b *Batcher) Commit(watermark, recordedWatermark uint64, now time.Time) Rec
 func (b *Batcher) observeCommit(committed *pendingBatch, now time.Time) {
 	latency := now.Sub(committed.acceptedAt)
 	b.uncommittedBytes -= uint64(len(committed.Bytes))
+	b.uncommittedWriteCount -= len(committed.writes)
 	b.commitRate.Finish(committed.mark, len(committed.Bytes), now)
 	if committed.isUnobstructed {
 		b.smallLatency += (min(latency.Abs(), largeWindowDelay) - b.smallLatency) / 8

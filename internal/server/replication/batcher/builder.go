@@ -53,10 +53,10 @@ func (b *Batcher) isReady(queue *writeQueue, isDue bool) bool {
 	case queue == &b.largeWrites:
 		return b.fitsLargeBatchInGroup() || b.hasRoomForLargeBatch(int(uncommittedBytes))
 	case b.isPipelineFull():
-		isWorthwhile := queue.queuedBytes >= targetBatchBytes || isDue && b.isCommittingOnTime()
+		isWorthwhile := queue.queuedBytes >= targetBatchBytes || (isDue || b.hasBatchShare(queue)) && b.isCommittingOnTime()
 		return isWorthwhile && uncommittedBytes < smallWindowMultiple*uint64(b.commitRate.SizeBytes)
 	}
-	return queue.queuedBytes >= targetBatchBytes || isDue || queue.countWrites() >= b.writers.computeBatchThreshold()
+	return queue.queuedBytes >= targetBatchBytes || isDue || b.hasBatchShare(queue) || queue.countWrites() >= b.writers.computeBatchThreshold()
 }
 
 func (b *Batcher) hasRoomForLargeBatch(uncommittedBytes int) bool {

@@ -16,6 +16,10 @@ const (
 	minPaceInterval = time.Millisecond
 	// That ends when the oldest batch has taken overdueMultiple times the latency.
 	overdueMultiple = 2
+	// A batch passes each stage whole, so its writes wait for one another several times. It therefore starts
+	// once it has 1 in shareDivisor of the uncommitted writes, but at least minShareWrites.
+	shareDivisor   = 8
+	minShareWrites = 24
 )
 
 // isPipelineFull needs mutex, like the other methods in this file.
@@ -24,6 +28,10 @@ func (b *Batcher) isPipelineFull() bool { return len(b.window)-b.largeBatchCount
 // isCommittingOnTime needs a batch in the window.
 func (b *Batcher) isCommittingOnTime() bool {
 	return b.config.Runtime.Now().Sub(b.window[0].acceptedAt).Abs() < overdueMultiple*b.smallLatency
+}
+
+func (b *Batcher) hasBatchShare(queue *writeQueue) bool {
+	return queue.countWrites() >= max(minShareWrites, b.uncommittedWriteCount/shareDivisor)
 }
 
 // computeBatchDelay returns how much longer the small writes wait for a fuller batch, or a value that is not positive.
