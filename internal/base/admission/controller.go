@@ -62,7 +62,7 @@ type Controller struct {
 	streamCount atomic.Int64
 }
 
-// NewController returns a controller whose pools total 896 MiB, or less if the process has little memory.
+// NewController returns a controller whose pools total 928 MiB, or less if the process has little memory.
 // Those of the clients are divided by limitDivisor, which is 1 except in tests.
 func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 	return newController(runtime, resources.ReadLimits(), limitDivisor)
@@ -84,7 +84,8 @@ func newController(runtime platform.Runtime, limits resources.Limits, limitDivis
 			addPool("large_"+name, largeBytes, time.Second, 4*time.Second),
 		}
 	}
-	c.Requests = addClasses("requests", scale(64<<20, minSmallPoolBytes), scale(96<<20, minLargePoolBytes))
+	// Each of 9,000 instruments can have a small append in the queue. Waiting for the pool costs more CPU than waiting there.
+	c.Requests = addClasses("requests", scale(96<<20, minSmallPoolBytes), scale(96<<20, minLargePoolBytes))
 	// A page of a listing and a chunk of a log must fit, however small the blobs of a test are.
 	c.Responses = addClasses("responses", scale(16<<20, minSmallPoolBytes), max(scale(96<<20, minLargePoolBytes), 2<<20))
 	c.Peers = addClasses("peers", limits.ScaleServerBytes(8<<20, minSmallPoolBytes), limits.ScaleServerBytes(56<<20, minLargePoolBytes))

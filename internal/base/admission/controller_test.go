@@ -9,7 +9,7 @@ import (
 
 func TestPoolsFollowTheMemoryLimit(t *testing.T) {
 	const largestRequestBytes = 16 << 20
-	for memoryBytes, expectedMiB := range map[int]int{resources.Unlimited: 896, 3 << 30: 896, 1 << 30: 270, 512 << 20: 157, 256 << 20: 138} {
+	for memoryBytes, expectedMiB := range map[int]int{resources.Unlimited: 928, 3 << 30: 928, 1 << 30: 280, 512 << 20: 160, 256 << 20: 139} {
 		c := newController(platform.System{}, resources.Limits{MemoryBytes: memoryBytes}, 1)
 		if actualMiB := c.SumStatus().LimitBytes >> 20; actualMiB != expectedMiB {
 			t.Errorf("memory_bytes=%d: the pools total %d MiB, expected %d", memoryBytes, actualMiB, expectedMiB)
