@@ -80,7 +80,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "original != nil || err != nil || w.NamesFile()", "original != nil && !w.IsForward || err != nil || w.NamesFile()"},
 	}},
 	{"R4", "A forward does not claim its key", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
-		{"server/head/conflicts.go", "key: w.Key}", "key: w.item.Record.Key}"},
+		{"server/head/conflicts.go", "key: w.Key}", "key: w.queued.Record.Key}"},
 	}},
 	{"R4", "A duplicate is answered without a confirmation", nameScript("TestR4StaleHeadDoesNotAnswerFromItsIndex"), []edit{
 		{"server/head/conflicts.go", "h.Epochs.Confirm(w.view)", "error(nil)"},

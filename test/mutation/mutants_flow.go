@@ -11,6 +11,6 @@ var _ = registerMutants([]mutant{
 		{"../client/exchange.go", "\t\te.chain.poller.refresh()\n", ""},
 	}},
 	{"R1", "A write that is reported as canceled stays in its batch", testID{"test/rules", "TestResumedHeadDropsCanceledWrite"}, []edit{
-		{"server/replication/batcher/queue.go", "\t\treturn isRemoved\n", "\t\treturn false\n"},
+		{"server/replication/batcher/queue.go", "\treturn isRemoved\n", "\treturn false\n"},
 	}},
 })

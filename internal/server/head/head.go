@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -50,27 +49,28 @@ type Write struct {
 	// Scopes are those of the caller's token. None means every name.
 	Scopes []string
 
-	head    *Head
-	item    batch.Item
-	arrival time.Time
-	view    *epoch.View
-	claim   *claim
+	head *Head
+	// queued is the write as the batcher holds it.
+	queued batcher.Write
+	view   *epoch.View
+	claim  *claim
 	// missingCopyCount members of view have not confirmed their copy of the original.
 	missingCopyCount int
 }
 
 // Handle verifies an authorized write and replies to it asynchronously. It does not block.
 func (h *Head) Handle(w *Write) {
-	w.head, w.arrival, w.item = h, h.Runtime.Now(), batch.Item{Record: w.Record, Payload: w.Payload}
+	w.head = h
+	w.queued = batcher.Write{Item: batch.Item{Record: w.Record, Payload: w.Payload}, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: h.Runtime.Now()}
 	if w.Kind.HasPayload() {
 		actual, blockChecksums := record.ComputeChecksums(w.Payload)
 		if actual != w.Checksum {
 			w.Request.Fail(protocol.Errorf(protocol.ChecksumMismatch, "the payload has checksum %v, expected %v", actual, w.Checksum))
 			return
 		}
-		w.item.BlockChecksums = blockChecksums
+		w.queued.BlockChecksums = blockChecksums
 	} else if w.IsForward {
-		w.item.Record.Key = record.ComputeForwardKey(w.Key, w.Hop)
+		w.queued.Record.Key = record.ComputeForwardKey(w.Key, w.Hop)
 	}
 	w.view = h.Epochs.TryAdmit(w.Epoch)
 	if w.view != nil && !w.needsLookup() {
@@ -145,7 +145,7 @@ func (h *Head) submitWrite(w *Write) error {
 		h.refuseAfterConfirmation(w, err)
 		return nil
 	}
-	return w.view.Replica.Batcher.Submit(batcher.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
+	return w.view.Replica.Batcher.Submit(&w.queued)
 }
 
 // fencePinnedRetry refuses w if the chain is full, or was full at another retry of w. The caller
@@ -217,7 +217,7 @@ func (w *Write) IsCanceled() bool { return w.Request.Caller().IsCanceled() }
 
 // ReleasePayload implements batcher.Waiter.
 func (w *Write) ReleasePayload() {
-	w.Payload, w.item.Payload = nil, nil
+	w.Payload, w.queued.Payload = nil, nil
 	w.Request.ReleaseBody()
 }
 
@@ -239,7 +239,7 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry, w.missingCopyCount)))
 	default:
 		receipt := newReceipt(w.view, entry, w.missingCopyCount)
-		w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.arrival))
+		w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.queued.ArrivalTime))
 		var storage [256]byte
 		w.Request.Reply(receipt.Append(storage[:0]), nil)
 	}

@@ -3,6 +3,7 @@ package batcher
 import (
 	"container/heap"
 	"maps"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 )
@@ -42,7 +43,7 @@ type backlog struct {
 	firstSubmission uint64
 }
 
-func (b *backlog) push(write Write) {
+func (b *backlog) push(write *Write) {
 	const minPruneLength = 64
 	earliest := b.virtualTime - b.creditBytes
 	if b.clocks == nil {
@@ -66,28 +67,26 @@ func (b *backlog) push(write Write) {
 	if !isKnown || startTime-clock.run.startTime >= runBytes {
 		clock.run = writeRun{startTime, b.lastSubmission}
 	}
-	clock.finishTime = startTime + int64(write.EstimateBytes())
+	clock.finishTime = startTime + int64(write.sizeBytes)
 	b.clocks[write.Client] = clock
-	write.run = clock.run
-	write.submission = b.lastSubmission
-	b.writes = append(b.writes, write)
+	b.writes = append(b.writes, backlogEntry{write, clock.run, b.lastSubmission})
 	heap.Fix(&b.writes, len(b.writes)-1)
 }
 
 // pop always advances the virtual time, so that a stream of new clients starves no other.
-func (b *backlog) pop() Write {
-	write := b.writes[0]
-	b.virtualTime = max(b.virtualTime+int64(write.EstimateBytes()/len(b.writes))+1, write.run.startTime)
+func (b *backlog) pop() *Write {
+	entry := b.writes[0]
+	b.virtualTime = max(b.virtualTime+int64(entry.sizeBytes/len(b.writes))+1, entry.run.startTime)
 	heap.Pop(&b.writes)
-	if write.submission == b.firstSubmission {
+	if entry.submission == b.firstSubmission {
 		b.firstSubmission = 0
 	}
-	return write
+	return entry.Write
 }
 
 // remove moves the writes that isMatch accepts to removed.
-func (b *backlog) remove(isMatch func(Write) bool, removed *[]Write) {
-	b.writes = removeWrites(b.writes, isMatch, removed)
+func (b *backlog) remove(isMatch func(*Write) bool, removed *[]*Write) {
+	b.writes = slices.DeleteFunc(b.writes, func(entry backlogEntry) bool { return moveIfMatching(entry.Write, isMatch, removed) })
 	heap.Init(&b.writes)
 	b.firstSubmission = 0
 }
@@ -103,8 +102,16 @@ func (b *backlog) holdsThrough(submission uint64) bool {
 	return len(b.writes) > 0 && b.firstSubmission <= submission
 }
 
-// writeHeap implements heap.Interface without boxing a Write: Pop returns nil, and Push is not used.
-type writeHeap []Write
+// backlogEntry has the keys of the heap, so that ordering it reads no Write.
+type backlogEntry struct {
+	*Write
+	run writeRun
+	// submission counts from 1, in the order of backlog.push.
+	submission uint64
+}
+
+// writeHeap implements heap.Interface without boxing an entry: Pop returns nil, and Push is not used.
+type writeHeap []backlogEntry
 
 func (h writeHeap) Len() int      { return len(h) }
 func (h writeHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
@@ -122,7 +129,7 @@ func (h writeHeap) Less(i, j int) bool {
 
 func (h *writeHeap) Pop() any {
 	last := len(*h) - 1
-	(*h)[last] = Write{}
+	(*h)[last] = backlogEntry{}
 	*h = (*h)[:last]
 	return nil
 }

@@ -12,15 +12,19 @@ func TestBacklogServesEachClientInBoundedRuns(t *testing.T) {
 	for index := range clientCount * writesPerClient {
 		write := newNamedWrite("a")
 		write.Payload = write.Payload[:payloadBytes]
+		write.sizeBytes = write.EstimateBytes()
 		write.Client = admission.ClientID(1 + index%clientCount)
 		b.push(write)
 	}
-	var previous Write
+	var previous backlogEntry
 	runCount := 0
 	lastSubmissions := map[admission.ClientID]uint64{}
 	for len(b.writes) > 0 {
-		write := b.pop()
-		if write.Client != previous.Client {
+		write := b.writes[0]
+		if b.pop() != write.Write {
+			t.Fatal("pop returned another write than the first")
+		}
+		if previous.Write == nil || write.Client != previous.Client {
 			runCount++
 		}
 		if write.submission < lastSubmissions[write.Client] {

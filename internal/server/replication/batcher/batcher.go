@@ -60,7 +60,7 @@ type pendingBatch struct {
 	// isUnobstructed is true if neither the batch nor a predecessor in the window was large, and those were few.
 	isUnobstructed bool
 	// writes correspond to Entries and came from queue, which is nil for an empty batch.
-	writes []Write
+	writes []*Write
 	queue  *writeQueue
 	mark   throughput.Mark
 }
@@ -188,7 +188,7 @@ func (b *Batcher) takeRecordedBatches(recordedWatermark uint64) (recorded Receip
 func (b *Batcher) FailWrites() {
 	b.mutex.Lock()
 	queued := slices.Concat(b.smallWrites.takeAll(), b.largeWrites.takeAll())
-	var abandoned []Write
+	var abandoned []*Write
 	for _, pending := range slices.Concat(b.unrecorded, b.window) {
 		abandoned = append(abandoned, pending.writes...)
 	}

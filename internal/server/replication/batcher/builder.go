@@ -95,7 +95,7 @@ type builder struct {
 
 // builderStep is what the builder does next.
 type builderStep struct {
-	small, large, canceled []Write
+	small, large, canceled []*Write
 	// timeout bounds the wait that follows a step without writes.
 	timeout time.Duration
 	// isCommitRecordDue means that a batch must now log the watermark, also if it has no write.
@@ -177,7 +177,7 @@ func (b *builder) planCommitRecord(now time.Time) builderStep {
 	return builderStep{timeout: platform.NoTimeout, isCommitRecordDue: true}
 }
 
-func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {
+func (b *builder) sweepQueues(now time.Time, canceled *[]*Write) {
 	if now.Sub(b.lastSweepTime).Abs() >= sweepInterval {
 		b.lastSweepTime = now
 		b.smallWrites.takeCanceled(canceled)
@@ -200,7 +200,7 @@ func (b *builder) takeBatches(now time.Time, step *builderStep) {
 }
 
 // buildBatch logs writes as one batch. Empty batches precede it if one of its blocks would otherwise imitate a header.
-func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
+func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 	b.items = b.items[:0]
 	for index := range writes {
 		if err := b.files.assignOffset(&writes[index].Record); err != nil {

@@ -38,7 +38,7 @@ func newIdleBatcher() *Batcher {
 func (b *builder) logPayload(payload []byte) *batch.Batch {
 	item := batch.Item{Record: record.Record{Kind: record.KindAppend, Name: "prefix", Length: uint64(len(payload))}, Payload: payload}
 	item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(payload)
-	b.buildBatch([]Write{{Item: item, Waiter: idleWaiter{}}}, &b.smallWrites)
+	b.buildBatch([]*Write{{Item: item, Waiter: idleWaiter{}}}, &b.smallWrites)
 	return b.window[len(b.window)-1].Batch
 }
 

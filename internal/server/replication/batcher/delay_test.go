@@ -25,7 +25,7 @@ func TestBatchDelayFollowsTheCommitLatency(t *testing.T) {
 		now := time.Unix(1000, 0)
 		b := &builder{Batcher: &Batcher{smallLatency: testCase.latency, window: make([]pendingBatch, testCase.batchCount)}, lastSmallBatchTime: now}
 		b.writers.writeCount = testCase.writesPerSecond / int(time.Second/countingInterval)
-		b.smallWrites.push(Write{ArrivalTime: now})
+		b.smallWrites.push(&Write{ArrivalTime: now})
 		if actual := b.computeBatchDelay(now); actual != testCase.expected {
 			t.Errorf("%s: delay = %v, expected %v", testCase.name, actual, testCase.expected)
 		}
@@ -39,7 +39,7 @@ func TestOverdueChainGetsNoBatchBeyondThePipeline(t *testing.T) {
 		b := &Batcher{config: Config{Runtime: platform.System{}, Log: idleLog{}}, smallLatency: latency, window: make([]pendingBatch, pipelineDepth)}
 		b.commitRate.SizeBytes = 1 << 20
 		b.window[0].acceptedAt = b.config.Runtime.Now().Add(-age)
-		b.smallWrites.push(Write{})
+		b.smallWrites.push(&Write{})
 		if actual := b.isReady(&b.smallWrites, true); actual != expected {
 			t.Errorf("oldest batch is %v old: isReady = %t, expected %t", age, actual, expected)
 		}

@@ -17,16 +17,17 @@ const largeWriteBytes = 512 << 10
 // ErrCanceled reports that a write left the queue without entering a batch. It never becomes visible.
 var ErrCanceled = errors.New("the write was canceled before it entered a batch")
 
-// Write is a record that waits to be committed.
+// Write is a record that waits to be committed. It belongs to the Batcher from Submit until its completion.
 type Write struct {
 	batch.Item
 	Waiter Waiter
 	Client admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time
-	// submission and sequence count from 1, in the order of backlog.push and of writeQueue.writes.
-	submission, sequence uint64
-	run                  writeRun
+	// sequence counts from 1, in the order of writeQueue.writes.
+	sequence uint64
+	// sizeBytes is the result of EstimateBytes.
+	sizeBytes int
 }
 
 // Waiter observes one write. Its methods must not block.
@@ -43,7 +44,7 @@ type Waiter interface {
 type writeQueue struct {
 	// writes begins the next batch, and is committed in order, except for the writes that are
 	// canceled. A head that keeps up does not use backlog.
-	writes  []Write
+	writes  []*Write
 	backlog backlog
 	// queuedBytes covers both.
 	queuedBytes int
@@ -57,47 +58,48 @@ func (q *writeQueue) countWrites() int { return len(q.writes) + len(q.backlog.wr
 func (q *writeQueue) peekNext() *Write {
 	switch {
 	case len(q.writes) > 0:
-		return &q.writes[0]
+		return q.writes[0]
 	case len(q.backlog.writes) > 0:
-		return &q.backlog.writes[0]
+		return q.backlog.writes[0].Write
 	}
 	return nil
 }
 
-func (q *writeQueue) push(write Write) {
+func (q *writeQueue) push(write *Write) {
+	write.sizeBytes = write.EstimateBytes()
 	if q.queuedBytes < targetBatchBytes && len(q.backlog.writes) == 0 {
 		q.enqueue(write)
 	} else {
 		q.backlog.push(write)
 	}
-	q.queuedBytes += write.EstimateBytes()
+	q.queuedBytes += write.sizeBytes
 }
 
-func (q *writeQueue) enqueue(write Write) {
+func (q *writeQueue) enqueue(write *Write) {
 	q.lastQueued++
 	write.sequence = q.lastQueued
 	q.writes = append(q.writes, write)
 }
 
-func sumBytes(writes []Write) (sizeBytes int) {
+func sumBytes(writes []*Write) (sizeBytes int) {
 	for index := range writes {
-		sizeBytes += writes[index].EstimateBytes()
+		sizeBytes += writes[index].sizeBytes
 	}
 	return sizeBytes
 }
 
 // takeBatch removes the writes of one batch, and appends the canceled ones among them to
 // canceled instead.
-func (q *writeQueue) takeBatch(canceled *[]Write) []Write {
+func (q *writeQueue) takeBatch(canceled *[]*Write) []*Write {
 	sizeBytes := sumBytes(q.writes)
 	for sizeBytes < targetBatchBytes && len(q.backlog.writes) > 0 {
 		write := q.backlog.pop()
-		sizeBytes += write.EstimateBytes()
+		sizeBytes += write.sizeBytes
 		q.enqueue(write)
 	}
 	q.queuedBytes -= sizeBytes
 	writes := removeWrites(q.writes, isCanceled, canceled)
-	q.writes = make([]Write, 0, len(writes))
+	q.writes = make([]*Write, 0, len(writes))
 	if len(writes) > 0 {
 		q.lastBatched = writes[len(writes)-1].sequence
 	}
@@ -105,7 +107,7 @@ func (q *writeQueue) takeBatch(canceled *[]Write) []Write {
 }
 
 // takeMatching moves the writes that isMatch accepts to taken.
-func (q *writeQueue) takeMatching(isMatch func(Write) bool, taken *[]Write) {
+func (q *writeQueue) takeMatching(isMatch func(*Write) bool, taken *[]*Write) {
 	start := len(*taken)
 	q.writes = removeWrites(q.writes, isMatch, taken)
 	q.backlog.remove(isMatch, taken)
@@ -113,25 +115,27 @@ func (q *writeQueue) takeMatching(isMatch func(Write) bool, taken *[]Write) {
 }
 
 // takeCanceled moves every canceled write to canceled.
-func (q *writeQueue) takeCanceled(canceled *[]Write) { q.takeMatching(isCanceled, canceled) }
+func (q *writeQueue) takeCanceled(canceled *[]*Write) { q.takeMatching(isCanceled, canceled) }
 
 // takeAll removes every write.
-func (q *writeQueue) takeAll() (writes []Write) {
-	q.takeMatching(func(Write) bool { return true }, &writes)
+func (q *writeQueue) takeAll() (writes []*Write) {
+	q.takeMatching(func(*Write) bool { return true }, &writes)
 	return writes
 }
 
-func isCanceled(write Write) bool { return write.Waiter.IsCanceled() }
+func isCanceled(write *Write) bool { return write.Waiter.IsCanceled() }
 
 // removeWrites moves the writes that isMatch accepts to removed, and returns the others.
-func removeWrites(writes []Write, isMatch func(Write) bool, removed *[]Write) []Write {
-	return slices.DeleteFunc(writes, func(write Write) bool {
-		isRemoved := isMatch(write)
-		if isRemoved {
-			*removed = append(*removed, write)
-		}
-		return isRemoved
-	})
+func removeWrites(writes []*Write, isMatch func(*Write) bool, removed *[]*Write) []*Write {
+	return slices.DeleteFunc(writes, func(write *Write) bool { return moveIfMatching(write, isMatch, removed) })
+}
+
+func moveIfMatching(write *Write, isMatch func(*Write) bool, removed *[]*Write) bool {
+	isRemoved := isMatch(write)
+	if isRemoved {
+		*removed = append(*removed, write)
+	}
+	return isRemoved
 }
 
 // isSettledThrough reports whether every write up to sequence is committed or canceled.
@@ -142,7 +146,7 @@ func (q *writeQueue) isSettledThrough(sequence uint64) bool {
 
 // Submit queues a write on the head of a writable epoch. For an append or a
 // reservation, Record.Name is the prefix.
-func (b *Batcher) Submit(write Write) error {
+func (b *Batcher) Submit(write *Write) error {
 	isBuilderDue, err := b.queueWrite(write)
 	// Waking a task can take a system call, for which the other connections need not wait.
 	if isBuilderDue {
@@ -151,7 +155,7 @@ func (b *Batcher) Submit(write Write) error {
 	return err
 }
 
-func (b *Batcher) queueWrite(write Write) (isBuilderDue bool, err error) {
+func (b *Batcher) queueWrite(write *Write) (isBuilderDue bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.config.Log.IsSealed() {

@@ -21,12 +21,12 @@ type namedWaiter struct {
 func (w namedWaiter) IsCanceled() bool { return w.name != strings.ToLower(w.name) }
 
 // newNamedWrite returns a write that fills a batch. The first letter of name is its client.
-func newNamedWrite(name string) Write {
+func newNamedWrite(name string) *Write {
 	item := batch.Item{Record: record.Record{Kind: record.KindAppend}, Payload: make([]byte, targetBatchBytes)}
-	return Write{Item: item, Waiter: namedWaiter{name: name}, Client: admission.ClientID(strings.ToLower(name)[0])}
+	return &Write{Item: item, Waiter: namedWaiter{name: name}, Client: admission.ClientID(strings.ToLower(name)[0])}
 }
 
-func formatNames(writes []Write) string {
+func formatNames(writes []*Write) string {
 	var names []string
 	for _, write := range writes {
 		names = append(names, write.Waiter.(namedWaiter).name)
@@ -46,7 +46,7 @@ func TestClientsTakeTurnsInTheQueue(t *testing.T) {
 			for name := range strings.FieldsSeq(testCase.submitted) {
 				queue.push(newNamedWrite(name))
 			}
-			var batched, canceled []Write
+			var batched, canceled []*Write
 			if isSwept {
 				queue.takeCanceled(&canceled)
 			}
@@ -74,7 +74,7 @@ func TestClientWithSmallerWritesGetsEqualBytes(t *testing.T) {
 		queue.push(write)
 	}
 	servedBytes := map[admission.ClientID]int{}
-	var inFlight []Write
+	var inFlight []*Write
 	for range 1000 {
 		batched := queue.takeBatch(nil)
 		servedBytes[batched[0].Client] += len(batched[0].Payload)

@@ -32,7 +32,7 @@ func (r Receipts) Send(runtime platform.Runtime) {
 	}
 }
 
-func failWrites(writes []Write, err error) {
+func failWrites(writes []*Write, err error) {
 	for index := range writes {
 		writes[index].Waiter.Complete(nil, err)
 	}
