@@ -131,6 +131,7 @@ type recordConn struct {
 	isBuffered atomic.Bool
 	// handshakeSlot belongs to the task that runs the handshake.
 	handshakeSlot handshakeSlot
+	reader        recordReader
 
 	// mutex is needed because the reading task writes alerts and key updates.
 	mutex sync.Mutex
@@ -138,6 +139,10 @@ type recordConn struct {
 	pending   *bytes.Buffer
 	poolIndex int
 	vector    [1][]byte
+}
+
+func (c *recordConn) Read(destination []byte) (int, error) {
+	return c.reader.read(c.tcpConn, destination)
 }
 
 func (c *recordConn) expectBytes(sizeBytes int) {
