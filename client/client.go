@@ -190,7 +190,7 @@ func (c *Client) Direct(address string, epoch uint64) *Client {
 // sequencer assigns request IDs. It is safe for concurrent use.
 //
 // Invariant: every write with a sequence at or below acknowledged has returned,
-// and returned holds the higher sequences that have.
+// and so has the one at acknowledged+1+index if hasReturned[index] is true.
 type sequencer struct {
 	// writer is never sent. See deriveWriter.
 	writer record.Digest
@@ -200,7 +200,7 @@ type sequencer struct {
 	mutex        sync.Mutex
 	last         uint64
 	acknowledged uint64
-	returned     map[uint64]bool
+	hasReturned  []bool
 }
 
 type derivedWriter struct {
@@ -238,14 +238,15 @@ func (s *sequencer) deriveWriter(write *record.Record) record.Digest {
 func (s *sequencer) finish(sequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sequence != s.acknowledged+1 {
-		if s.returned == nil {
-			s.returned = map[uint64]bool{}
-		}
-		s.returned[sequence] = true
+	index := int(sequence - s.acknowledged - 1)
+	s.hasReturned = append(s.hasReturned, make([]bool, max(index+1-len(s.hasReturned), 0))...)
+	s.hasReturned[index] = true
+	count := slices.Index(s.hasReturned, false)
+	if count < 0 {
+		s.acknowledged += uint64(len(s.hasReturned))
+		s.hasReturned = s.hasReturned[:0]
 		return
 	}
-	for s.acknowledged++; s.returned[s.acknowledged+1]; s.acknowledged++ {
-		delete(s.returned, s.acknowledged+1)
-	}
+	s.acknowledged += uint64(count)
+	s.hasReturned = s.hasReturned[count:]
 }
