@@ -68,7 +68,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/head.go", "h.attempts.isRetried(w)", "false && h.attempts.isRetried(w)"},
 	}},
 	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
-		{"server/head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
+		{"server/head/conflicts.go", "original == nil && h.acknowledgments", "false && h.acknowledgments"},
 	}},
 	{"R4", "A forwarded key is stored once the chain has space", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
 		{"server/head/conflicts.go", "original != nil || err != nil || w.NamesFile()", "original != nil || err != nil || !w.IsForward"},
