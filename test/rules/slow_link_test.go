@@ -36,8 +36,13 @@ func (s *script) startTwoSlowAppends(machines ...*machine) (calls []*call) {
 }
 
 func (s *script) limitLinksAtNextBatch(machines ...*machine) {
+	// The requests that are sent now must reach the head before its link is slow, or no batch would wait for another.
+	arrivalTime := s.scheduler.Elapsed() + 50*time.Millisecond
 	s.findHead().filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
 		if frameType == protocol.TypeBatch || frameType == protocol.TypePiece {
+			if delay := arrivalTime - s.scheduler.Elapsed(); delay > 0 {
+				s.sleep(delay)
+			}
 			limitLinks(machines...)
 		}
 		return true

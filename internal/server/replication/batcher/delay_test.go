@@ -45,3 +45,26 @@ func TestOverdueChainGetsNoBatchBeyondThePipeline(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchStartsWithItsShareOfTheUncommittedWrites(t *testing.T) {
+	for _, testCase := range []struct {
+		queuedCount, uncommittedCount int
+		expected                      bool
+	}{
+		{minShareWrites - 1, 0, false},
+		{minShareWrites, 0, true},
+		{minShareWrites, (minShareWrites + 1) * shareDivisor, false},
+		{minShareWrites + 1, (minShareWrites + 1) * shareDivisor, true},
+	} {
+		b := &Batcher{config: Config{Runtime: platform.System{}, Log: idleLog{}}, smallLatency: time.Hour, window: make([]pendingBatch, pipelineDepth)}
+		b.commitRate.SizeBytes = 1 << 20
+		b.window[0].acceptedAt = b.config.Runtime.Now()
+		b.uncommittedWriteCount = testCase.uncommittedCount
+		for range testCase.queuedCount {
+			b.smallWrites.push(&Write{})
+		}
+		if actual := b.isReady(&b.smallWrites, false); actual != testCase.expected {
+			t.Errorf("%+v: isReady = %t", testCase, actual)
+		}
+	}
+}

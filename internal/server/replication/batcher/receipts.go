@@ -5,7 +5,7 @@ import "github.com/rivenmoor/chainstore/internal/base/platform"
 const (
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
-	receiptsPerTask    = 24
+	receiptsPerTask    = 12
 )
 
 // Receipts are the batches whose commit is recorded, and whose writes are not completed yet.
