@@ -466,3 +466,25 @@ func TestAllocatedZerosAreOverwrittenAndTrimmed(t *testing.T) {
 		}
 	})
 }
+
+func TestZerosAreOnlyAllocatedForLargeWrites(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		const batchesPerWrite = 4
+		m.config.SegmentBytes, m.writesZeros = 16<<20, true
+		m.start()
+		var spareWriteCount atomic.Uint64
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationWrite && strings.Contains(path, sparePattern) {
+				spareWriteCount.Add(1)
+			}
+			return nil
+		})
+		for batches := range slices.Chunk(newFilledLog(1, 400, 'n').batches, batchesPerWrite) {
+			m.check(m.Write(batches))
+			time.Sleep(10 * time.Millisecond)
+		}
+		if reusedCount := m.Health().ReusedSegmentCount; reusedCount == 0 || spareWriteCount.Load() != reusedCount+1 {
+			t.Errorf("%d writes prepared %d segments and the next one, expected only a footer for each", spareWriteCount.Load(), reusedCount)
+		}
+	})
+}

@@ -23,6 +23,6 @@ var _ = registerMutants([]mutant{
 		{"storage/catalog/handle.go", "h.isSyncDue = true, wasLimited", "h.isSyncDue = true, false"},
 	}},
 	{"R15", "An allocated spare file has no footer", testID{"internal/storage", "TestAllocatedZerosAreOverwrittenAndTrimmed"}, []edit{
-		{"storage/segment/spare.go", "return filesystem.WriteAndSync(file, [][]byte{trailer.Bytes}, capacityBytes)", "return file.Sync()"},
+		{"storage/segment/spare.go", "file.WriteBuffers([][]byte{trailer.Bytes}, capacityBytes)", "error(nil)"},
 	}},
 })

@@ -77,7 +77,8 @@ type File interface {
 	// WriteBuffers writes the concatenation of buffers at offset. After an error any
 	// part of it may have been written.
 	WriteBuffers(buffers [][]byte, offset int64) error
-	// Allocate extends the file to sizeBytes and reserves that disk space.
+	// Allocate extends the file to sizeBytes and reserves that disk space. For a Direct
+	// file it fails with errors.ErrUnsupported if the filesystem can do that only by writing.
 	Allocate(sizeBytes int64) error
 	// Truncate shortens the file to sizeBytes, which is at most its size.
 	Truncate(sizeBytes int64) error

@@ -206,8 +206,12 @@ func (f osFile) WriteBuffers(buffers [][]byte, offset int64) error {
 	})
 }
 
+func (f osFile) allocateBlocks(sizeBytes int64) error {
+	return f.call("allocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+}
+
 func (f osFile) Allocate(sizeBytes int64) error {
-	err := f.call("allocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+	err := f.allocateBlocks(sizeBytes)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return f.WriteBuffers([][]byte{make([]byte, sizeBytes)}, 0)
 	}

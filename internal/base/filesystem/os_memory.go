@@ -18,7 +18,7 @@ func (f *directFile) Allocate(sizeBytes int64) error {
 		// The rest of this function allocates what is missing, and reports a lack of space.
 		_ = f.call("allocate", func(descriptor int) error { return allocateHugePages(descriptor, sizeBytes-sizeBytes%hugePageBytes) })
 	}
-	return f.osFile.Allocate(sizeBytes)
+	return f.allocateBlocks(sizeBytes)
 }
 
 // allocateHugePages extends a file on tmpfs to sizeBytes, a multiple of hugePageBytes. It needs Linux 6.1.

@@ -8,9 +8,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
-// Without a spare file, the next segment is written with zeros. They keep pace with the live log, so an
-// idle server writes none, and servers that share a device cause no burst. See journal/log-reuse.md.
+// Without a spare file, the next segment is allocated, or written with zeros. Those keep pace with the live log, so an
+// idle server writes none, and servers that share a device cause no burst. See journal/log-reuse.md and journal/device-bytes.md.
 const (
+	// A sync over blocks that are only allocated commits about journalCommitBytes to the filesystem's
+	// journal. Zeros save that, so they are written for smaller writes, and on a disk that must seek for a commit.
+	journalCommitBytes = 16 << 10
 	// The first file starts after 1/firstPrewriteDivisor of a segment.
 	firstPrewriteDivisor = 256
 	// A file has 1/minPrewriteDivisor of a segment, and 1/prewriteGrowthDivisor of what the process
@@ -33,6 +36,8 @@ const (
 func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
 	state := &w.spares
 	state.liveBytes += sizeBytes
+	state.recentBytes += sizeBytes
+	state.recentWriteCount++
 	capacityBytes := w.computeSpareCapacity()
 	if state.liveBytes < max(state.prewriteDueBytes, capacityBytes/firstPrewriteDivisor) {
 		return
@@ -62,7 +67,9 @@ func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
 	state.isPrewriting = true
 	pacer := &prewritePacer{writer: w, spare: spare, sampleTime: w.Runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
 	prepare := segment.SpareWriter{Spare: spare, AwaitTurn: pacer.awaitTurn}.WriteZeros
-	if d.HasFastAllocatedWrites() {
+	hasSmallWrites := state.recentBytes < state.recentWriteCount*journalCommitBytes
+	state.recentBytes, state.recentWriteCount = 0, 0
+	if d.IsInMemory() || !hasSmallWrites && !d.Queue.Status().IsSeekLimited {
 		prepare = w.newUnpacedWriter(spare).AllocateZeros
 	}
 	w.Tasks.Start(func() { w.finishPrewriting(spare, prepare()) })

@@ -29,8 +29,10 @@ var errSpareReleased = errors.New("the spare file is not needed, or its disk has
 type spareState struct {
 	// liveBytes were written to the live log since Open. No file of zeros starts or continues before they reach prewriteDueBytes.
 	liveBytes, prewriteDueBytes uint64
-	isPrewriting                bool
-	reusedSegmentCount          uint64
+	// recentBytes were written in recentWriteCount writes since the latest file of zeros started.
+	recentBytes, recentWriteCount uint64
+	isPrewriting                  bool
+	reusedSegmentCount            uint64
 	// failedSegments have had a write error, so nothing more may be written to their files.
 	failedSegments map[segment.Segment]bool
 	// recycledEnds has the highest end of a segment of each log that this process may have made a spare file.
@@ -173,7 +175,7 @@ func (w *Writer) finishSpare(spare disk.Spare, err error) {
 	}
 	if errors.Is(err, segment.ErrImitation) {
 		w.Logger.Warn("a segment that imitates batches is not reused", "error", err)
-	} else if err != nil && !errors.Is(err, ErrClosed) && !errors.Is(err, errSpareReleased) {
+	} else if err != nil && !errors.Is(err, ErrClosed) && !errors.Is(err, errSpareReleased) && !errors.Is(err, errors.ErrUnsupported) {
 		w.Logger.Info("discarding a spare file", "path", spare.Path(), "error", err)
 	}
 	spare.Discard()

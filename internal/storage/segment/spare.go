@@ -137,7 +137,7 @@ func (w SpareWriter) createFile() (file filesystem.File, err error) {
 	return file, err
 }
 
-// AllocateZeros is WriteZeros for a disk that HasFastAllocatedWrites.
+// AllocateZeros is WriteZeros that writes only the footer. It may fail with errors.ErrUnsupported.
 func (w SpareWriter) AllocateZeros() error {
 	file, err := w.createFile()
 	if err != nil {
@@ -155,7 +155,10 @@ func (w SpareWriter) AllocateZeros() error {
 		if err := file.Allocate(capacityBytes); err != nil {
 			return err
 		}
-		return filesystem.WriteAndSync(file, [][]byte{trailer.Bytes}, capacityBytes)
+		if err := file.WriteBuffers([][]byte{trailer.Bytes}, capacityBytes); err != nil {
+			return err
+		}
+		return file.Sync()
 	})
 }
 

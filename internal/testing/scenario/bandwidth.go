@@ -38,6 +38,9 @@ func measureCopyBandwidth(directory string, sizeBytes uint64) (float64, error) {
 	chunkCount := int(max(sizeBytes/copyChunkBytes, 1))
 	// Direct writes that extend a file would run one at a time.
 	err := errors.Join(source.Allocate(int64(chunkCount)*copyChunkBytes), destination.Allocate(int64(chunkCount)*copyChunkBytes))
+	if errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
 	if err := cmp.Or(err, writeChunks(source, chunkCount, func(chunk []byte, _ int64) (int, error) { return rand.Read(chunk) })); err != nil {
 		return 0, err
 	}
