@@ -62,11 +62,17 @@ func (t *nameTable) sortNames() []string {
 type writerRequests struct {
 	acknowledged uint64
 	requests     []request
+	// firstRequests saves most writers an allocation.
+	firstRequests [4]request
 }
 
 type request struct {
 	sequence uint64
 	run      *memoryRun
+}
+
+func (w *writerRequests) hasUnacknowledged() bool {
+	return slices.ContainsFunc(w.requests, func(r request) bool { return r.sequence > w.acknowledged })
 }
 
 func (w *writerRequests) dropAcknowledged() {
@@ -161,6 +167,7 @@ func (b *Builder) addRequest(entry *record.Entry, run *memoryRun) {
 	writer := b.writers[entry.Request.Writer]
 	if writer == nil {
 		writer = &writerRequests{}
+		writer.requests = writer.firstRequests[:0]
 		b.writers[entry.Request.Writer] = writer
 	}
 	writer.acknowledged = max(writer.acknowledged, entry.Acknowledged)

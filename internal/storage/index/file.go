@@ -84,8 +84,10 @@ func (b *Builder) EncodeRows(emit func(row []byte)) {
 			appendRow(run)
 		}
 	}
-	for _, digest := range sortDigests(b.writers) {
-		writer := b.writers[digest]
+	retrying := maps.Clone(b.writers)
+	maps.DeleteFunc(retrying, func(_ record.Digest, writer *writerRequests) bool { return !writer.hasUnacknowledged() })
+	for _, digest := range sortDigests(retrying) {
+		writer := retrying[digest]
 		for _, request := range writer.requests {
 			if request.sequence > writer.acknowledged {
 				key = appendRequestKey(key[:0], record.Digest{}, record.RequestID{Writer: digest, Sequence: request.sequence})
@@ -113,7 +115,7 @@ func (b *Builder) encodeRuns() []byte {
 	b.mutex.Unlock()
 
 	const typicalRowBytes = 128
-	data := append(make([]byte, 0, int(offset)+typicalRowBytes*len(b.runs)), magicAndVersion...)
+	data := append(make([]byte, 0, int(offset)+typicalRowBytes*(len(b.runs)+len(b.keys)+len(b.writers))), magicAndVersion...)
 	for _, field := range [...]uint64{b.summary.Log.Number, b.summary.Log.Checksum, b.summary.Range.Start, b.summary.Range.End, b.summary.Watermark} {
 		data = codec.AppendUint64(data, field)
 	}
