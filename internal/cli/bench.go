@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -18,6 +19,10 @@ import (
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+// maxBenchProcessorCount bounds the idle processors, for each of which a receipt can wake a thread.
+// With 32, an append cost the generator a third more. See journal/append-path.md.
+const maxBenchProcessorCount = 12
 
 // loadCommands generate load and check the results.
 type loadCommands struct {
@@ -100,6 +105,9 @@ func (c *benchCommand) runLoad(env *environment, config bench.Config) error {
 	// The generator's own collections would count as the cluster's latency.
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(200))
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxBenchProcessorCount)))
 	}
 	load, err := bench.Start(env.ctx, config)
 	if err != nil {
