@@ -113,13 +113,10 @@ func (c *Config) selectPlatform() (platform.Runtime, platform.Network, error) {
 	if runtime, network, isInjected := platform.ExtractInjection(c.injection); isInjected {
 		return runtime, network, nil
 	}
-	if tlsConfig := c.TLS; tlsConfig != nil {
-		return platform.System{}, platform.TLS{Client: func() *tls.Config { return tlsConfig }}, nil
-	}
-	if c.Token != "" {
+	if c.TLS == nil && c.Token != "" {
 		return nil, nil, protocol.Errorf(ErrUnauthenticated, "a token is sent only over TLS, which needs the cluster's CA certificate (Config.TLS or --ca-file)")
 	}
-	return platform.System{}, platform.TCP{}, nil
+	return platform.System{}, platform.NewClientNetwork(c.TLS), nil
 }
 
 // New returns a client. It connects on first use.

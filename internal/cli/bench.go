@@ -47,6 +47,7 @@ type benchCommand struct {
 	Pin           bool          `help:"Keep each prefix on its first chain."`
 	Stream        bool          `help:"Make each connection one stream writer, whose frames count as appends."`
 	Followers     int           `placeholder:"N" help:"With --stream, that many further clients follow the prefixes, and verify order and bytes."`
+	Bare          bool          `help:"Append through the protocol alone: less CPU than the Go client, but no retry or failover."`
 	MaxBytes      byteCount     `placeholder:"SIZE" help:"End the timed interval after this much payload."`
 	VerifyEvery   int           `default:"1" placeholder:"N" help:"Read back only every Nth acknowledged append."`
 	DataSetBytes  byteCount     `default:"256MiB" placeholder:"SIZE" help:"Size of the data set of --read-fraction 1."`
@@ -73,6 +74,9 @@ func (c *benchCommand) Run(env *environment) error {
 		MaxBytes: uint64(c.MaxBytes), VerifyEvery: c.VerifyEvery,
 		DataSetBytes: uint64(c.DataSetBytes), ReadBytes: uint64(c.ReadBytes),
 		BeforeTiming: func(ctx context.Context) error { return c.prepareTiming(ctx, env.stderr) },
+	}
+	if c.Bare {
+		config.Bare = &bench.BareConfig{Network: platform.NewClientNetwork(clientConfig.TLS), Token: clientConfig.Token}
 	}
 	if c.History == "" {
 		return c.runLoad(env, config)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/cli"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
@@ -49,6 +50,9 @@ func TestBenchMeasuresAndVerifies(t *testing.T) {
 		},
 		"--profile 4k --connections 4 --duration 500ms --rate 200 --large-blob-rate 2": func(r bench.Result) bool {
 			return r.Appends == 101 && r.Verified == 101 && r.AppendedBytes == 100*4096+8<<20
+		},
+		"--bare --profile mixed --connections 8 --duration 500ms --rate 200 --large-blob-rate 2": func(r bench.Result) bool {
+			return r.Appends == 101 && r.Verified == 101 && r.DegradedAppends == 0
 		},
 		"--stream --profile mixed --connections 3 --prefixes 2 --followers 3 --duration 500ms --rate 200": func(r bench.Result) bool {
 			return r.Appends == 100 && r.Verified == 100 && r.FollowStatistics != nil && r.FollowMaxMilliseconds > 0
@@ -116,6 +120,35 @@ func TestBenchFailsWhenAppendsFail(t *testing.T) {
 		result, err := load.Finish(f.ctx)
 		if err != nil || result.Errors == 0 || result.Err() == nil {
 			t.Errorf("Finish = %+v, %v; expected a result with errors", result, err)
+		}
+	})
+}
+
+func TestBareConnectionReportsAFailureAndFindsTheNextHead(t *testing.T) {
+	t.Parallel()
+	runCluster(t, oneChain, func(f *fixture) {
+		config := bench.Config{
+			NewClient: f.NewClient, Bare: &bench.BareConfig{Network: platform.TCP{}}, Profile: "4k", Connections: 1,
+			BeforeTiming: func(context.Context) error {
+				f.kill(f.members[0])
+				return nil
+			},
+		}
+		degraded := make(chan struct{}, 1)
+		config.OnAppend = func(result bench.Append) {
+			if result.Receipt.Copies == 2 && len(degraded) == 0 {
+				degraded <- struct{}{}
+			}
+		}
+		load, err := bench.Start(f.ctx, config)
+		f.check(err)
+		select {
+		case <-degraded:
+		case <-load.Done():
+		}
+		load.Stop()
+		if result, err := load.Finish(f.ctx); err != nil || result.Errors == 0 || result.Verified == 0 || result.Mismatches > 0 {
+			t.Errorf("Finish = %+v, %v; expected errors, and then verified appends", result, err)
 		}
 	})
 }

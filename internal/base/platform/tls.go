@@ -21,6 +21,14 @@ type TLS struct {
 	Client, Server func() *tls.Config
 }
 
+// NewClientNetwork returns the operating system's Network for a client, with encryption unless config is nil.
+func NewClientNetwork(config *tls.Config) Network {
+	if config == nil {
+		return TCP{}
+	}
+	return TLS{Client: func() *tls.Config { return config }}
+}
+
 // Listen implements Network. The handshake runs during a connection's first read.
 func (t TLS) Listen(address string) (Listener, error) {
 	config := t.Server()

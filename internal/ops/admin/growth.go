@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+	"github.com/rivenmoor/chainstore/internal/server/membership"
 )
 
 // checkUnused requires that server is running and has never been in a chain.

@@ -43,11 +43,7 @@ func NewSession(config client.Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	session := &Session{config: config, store: store, network: platform.TCP{}, servers: map[string]*transport.Client{}}
-	if config.TLS != nil {
-		session.network = platform.TLS{Client: func() *tls.Config { return config.TLS }}
-	}
-	return session, nil
+	return &Session{config: config, store: store, network: platform.NewClientNetwork(config.TLS), servers: map[string]*transport.Client{}}, nil
 }
 
 // Close closes the connections. No other call may be in progress.

@@ -19,15 +19,15 @@ import (
 func TestPayloadMatchesOnlyItsOwnBytes(t *testing.T) {
 	generator := newPayloadGenerator()
 	for _, id := range []uint64{0, poolBytes - 1, math.MaxUint64} {
-		payload, _ := generator.generate(id, largeBlobBytes)
-		if !generator.matches(id, *payload) {
+		payload := generator.generate(id, largeBlobBytes).Bytes
+		if !generator.matches(id, payload) {
 			t.Errorf("id=%d: payload does not match itself", id)
 		}
-		if generator.matches(id+poolBytes, *payload) {
+		if generator.matches(id+poolBytes, payload) {
 			t.Errorf("id=%d: payload matches another ID with the same pool offset", id)
 		}
 		for _, index := range []int{0, stampBytes, stampInterval, largeBlobBytes - 1} {
-			damaged := bytes.Clone(*payload)
+			damaged := bytes.Clone(payload)
 			damaged[index] ^= 1
 			if generator.matches(id, damaged) {
 				t.Errorf("id=%d: payload matches with byte %d changed", id, index)
@@ -37,12 +37,12 @@ func TestPayloadMatchesOnlyItsOwnBytes(t *testing.T) {
 }
 
 func TestPayloadIsIncompressible(t *testing.T) {
-	payload, _ := newPayloadGenerator().generate(7, 1<<20)
+	payload := newPayloadGenerator().generate(7, 1<<20).Bytes
 	var compressed bytes.Buffer
 	writer, _ := flate.NewWriter(&compressed, flate.BestCompression)
-	_, _ = writer.Write(*payload)
+	_, _ = writer.Write(payload)
 	writer.Close()
-	if actual, expected := compressed.Len(), len(*payload)*99/100; actual < expected {
+	if actual, expected := compressed.Len(), len(payload)*99/100; actual < expected {
 		t.Errorf("compressed size = %d, expected at least %d", actual, expected)
 	}
 }
@@ -143,8 +143,7 @@ func BenchmarkGenerator(b *testing.B) {
 	for b.Loop() {
 		start := time.Now()
 		sizeBytes := mixed.drawSize()
-		payload, buffers := generator.generate(rand.Uint64(), sizeBytes)
-		buffers.Put(payload)
+		generator.generate(rand.Uint64(), sizeBytes).Release()
 		m.recordAppend(0, sizeBytes, fullCopyCount, start, time.Now())
 	}
 }

@@ -51,6 +51,8 @@ type Config struct {
 	LargeBlobRate float64
 	// Pin keeps every append on its prefix's first chain.
 	Pin bool
+	// Bare, unless nil, replaces the clients for appends.
+	Bare *BareConfig
 	// IsStream makes each connection one stream writer, whose frames count as appends.
 	IsStream bool
 	// Followers is the number of further clients, which follow the prefixes of those streams in turn.
@@ -91,7 +93,7 @@ func (c *Config) isReadOnly() bool { return c.ReadFraction == 1 }
 
 func (c *Config) validate() error {
 	_, err := findProfile(c.Profile)
-	err = errors.Join(err, c.validateStreams(),
+	err = errors.Join(err, c.validateStreams(), c.validateBare(),
 		checkRange("connections", c.Connections, 1, maxConnections),
 		checkRange("in-flight", c.InFlight, 0, maxInFlight),
 		checkRange("prefixes", c.Prefixes, 0, maxPrefixes),

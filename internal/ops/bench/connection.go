@@ -15,6 +15,8 @@ type connection struct {
 	load   *Load
 	index  int
 	client *client.Client
+	// bare, unless nil, takes the appends instead of client.
+	bare *bareWriter
 	// dataSet is this connection's part of a read-only load.
 	dataSet []blobRun
 
@@ -67,13 +69,19 @@ func (c *connection) measureRead(ctx context.Context, target blobRun, scheduled 
 // appendBlob appends a new payload, and returns its location and its number of copies.
 func (c *connection) appendBlob(ctx context.Context, sizeBytes int) (blob, int, error) {
 	id := rand.Uint64()
-	payload, buffers := c.load.payloads.generate(id, sizeBytes)
-	defer buffers.Put(payload)
+	payload := c.load.payloads.generate(id, sizeBytes)
+	defer payload.Release()
 	prefix := c.load.prefixes.choosePrefix(c.index)
 	start := time.Now()
-	receipt, err := c.client.Append(ctx, prefix, *payload, c.load.appendOptions...)
+	var receipt client.Receipt
+	var err error
+	if c.bare != nil {
+		receipt, err = c.bare.appendBlob(payload, start)
+	} else {
+		receipt, err = c.client.Append(ctx, prefix, payload.Bytes, c.load.appendOptions...)
+	}
 	if onAppend := c.load.config.OnAppend; onAppend != nil {
-		onAppend(Append{Connection: c.index, Prefix: prefix, Data: *payload, Start: start, End: time.Now(), Receipt: receipt, Err: err})
+		onAppend(Append{Connection: c.index, Prefix: prefix, Data: payload.Bytes, Start: start, End: time.Now(), Receipt: receipt, Err: err})
 	}
 	if err != nil {
 		return blob{}, 0, fmt.Errorf("append %d bytes to %q: %w", sizeBytes, prefix, err)

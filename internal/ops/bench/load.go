@@ -81,7 +81,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		l.appendOptions = []client.AppendOption{client.Pinned()}
 	}
 	if err := l.prepare(ctx); err != nil {
-		closeClients(l.clients)
+		l.closeConnections()
 		return nil, err
 	}
 	l.meter = newMeter()
@@ -95,6 +95,9 @@ func (l *Load) prepare(ctx context.Context) (err error) {
 	}
 	for index, opened := range l.clients {
 		l.connections = append(l.connections, &connection{load: l, index: index, client: opened})
+	}
+	if err := l.prepareBareWriters(ctx); err != nil {
+		return err
 	}
 	if l.config.isReadOnly() {
 		if err := l.writeDataSet(ctx); err != nil {
@@ -172,7 +175,7 @@ func (l *Load) generate(ctx context.Context) {
 	}
 	loops.Wait()
 	l.endTime = time.Now()
-	closeClients(l.clients)
+	l.closeConnections()
 	close(l.done)
 }
 
@@ -226,6 +229,15 @@ func (l *Load) Finish(ctx context.Context) (Result, error) {
 func (l *Load) reportFailure(err error) {
 	if l.firstFailure.Load() == nil {
 		l.firstFailure.CompareAndSwap(nil, new(err.Error()))
+	}
+}
+
+func (l *Load) closeConnections() {
+	closeClients(l.clients)
+	for _, c := range l.connections {
+		if c.bare != nil {
+			c.bare.disconnect()
+		}
 	}
 }
 

@@ -5,7 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"sync"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 )
 
 const (
@@ -51,8 +52,6 @@ func (p profile) drawSize() int {
 // into every block. It is safe for concurrent use.
 type payloadGenerator struct {
 	pool []byte
-	// buffers maps a size to a *sync.Pool of *[]byte.
-	buffers sync.Map
 }
 
 func newPayloadGenerator() *payloadGenerator {
@@ -63,19 +62,13 @@ func newPayloadGenerator() *payloadGenerator {
 	return &payloadGenerator{pool: pool}
 }
 
-// generate returns the payload of id, and the pool to which the caller returns it.
-func (g *payloadGenerator) generate(id uint64, sizeBytes int) (*[]byte, *sync.Pool) {
-	entry, isKnown := g.buffers.Load(sizeBytes)
-	if !isKnown {
-		entry, _ = g.buffers.LoadOrStore(sizeBytes, &sync.Pool{New: func() any { return new(make([]byte, sizeBytes)) }})
-	}
-	buffers := entry.(*sync.Pool)
-	payload := buffers.Get().(*[]byte)
-	copy(*payload, g.pool[id%poolBytes:])
+// generate returns the payload of id, which the caller releases.
+func (g *payloadGenerator) generate(id uint64, sizeBytes int) *buffer.Buffer {
+	payload := buffer.Copy(g.pool[id%poolBytes:][:sizeBytes])
 	for offset := 0; offset < sizeBytes; offset += stampInterval {
-		binary.LittleEndian.PutUint64((*payload)[offset:], id)
+		binary.LittleEndian.PutUint64(payload.Bytes[offset:], id)
 	}
-	return payload, buffers
+	return payload
 }
 
 // matches reports whether data is the payload of id with that length.

@@ -123,9 +123,9 @@ func (w *frameWriter) writeFrame(frame writtenFrame) error {
 	if frame.sizeBytes == largeBlobBytes {
 		return w.writeFromPool(id)
 	}
-	payload, buffers := w.load.payloads.generate(id, frame.sizeBytes)
-	defer buffers.Put(payload)
-	return w.stream.WriteFrame(*payload)
+	payload := w.load.payloads.generate(id, frame.sizeBytes)
+	defer payload.Release()
+	return w.stream.WriteFrame(payload.Bytes)
 }
 
 // writeFromPool writes a large frame that is already in memory, as a camera's is. A copy by this task would limit the rate.

@@ -38,16 +38,25 @@ func (c *Conn) SendHello(token string) {
 
 // ReadHelloResponse waits for the response to SendHello, and sets Version.
 func (c *Conn) ReadHelloResponse() error {
+	body, err := c.ReadResponse(helloCallID)
+	if err != nil {
+		return err
+	}
+	return c.acceptHelloResponse(body)
+}
+
+// ReadResponse returns the body of the response to callID, which is the only call in flight. The caller releases it.
+func (c *Conn) ReadResponse(callID uint64) (*buffer.Buffer, error) {
 	for {
 		header, body, err := c.ReadFrame()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := DecodeResponse(header, body); err != nil {
-			return err
+			return nil, err
 		}
-		if header.CallID == helloCallID {
-			return c.acceptHelloResponse(body)
+		if header.CallID == callID {
+			return body, nil
 		}
 		body.Release() // It is a notice.
 	}
