@@ -83,6 +83,12 @@ func generateFrame(source, number int) []byte {
 }
 
 func (s *simulation) startStreams() error {
+	// A client's timeouts follow its first latencies, which must not include the wait for the first epoch.
+	if s.profile.limitsFrameLatency {
+		if err := s.waitUntil(convergenceTimeout, s.checkConvergence); err != nil {
+			return err
+		}
+	}
 	for index := range s.profile.instrumentCount {
 		i := &instrument{prefix: fmt.Sprint("frames/", index), host: s.network.AddHost(fmt.Sprint("instrument-", index)), position: []byte(`{"version":1}`)}
 		if index == 0 || s.DrawBool(0.3) {
@@ -186,7 +192,7 @@ func (s *simulation) checkAcknowledgment(source *frameSource, frame client.Ackno
 	if len(expected) > 0 {
 		s.failf("R29: the receipts of frame %d lack %d bytes", frame.Frame, len(expected))
 	}
-	if latency := s.Now() - writeTime; s.profile.limitsFrameLatency && writeTime > s.injection.end-s.profile.faultDuration && s.injection.end > 0 {
+	if latency := s.Now() - writeTime; s.profile.limitsFrameLatency {
 		s.counters["stream: latency checked"]++
 		if latency > maxFrameLatency {
 			s.failf("frame %d took %v, although only one server paused", frame.Frame, latency)

@@ -45,6 +45,18 @@ func TestStreamsWithFrequentRestarts(t *testing.T) {
 	runSeeds(t, createProfile, *seedCount/40, nil)
 }
 
+func TestStreamsWaitForNoPausedServer(t *testing.T) {
+	createProfile := func(s *scheduler.Scheduler) profile {
+		p := drawStreamProfile(s)
+		p.faults, p.injectorCount, p.chainCount, p.limitsFrameLatency = []*fault{&shortPauseFault}, 1, pick(s, 2, 3), true
+		p.isBenign, p.isLossy, p.hasSpare, p.hasUpgrade, p.hasSeekLimitedLog = true, false, false, false, false
+		// With a slower network, a burst of frames takes most of the limit without any fault.
+		p.failureTimeout, p.maxNetworkLatency = 0, min(p.maxNetworkLatency, time.Millisecond)
+		return p
+	}
+	runSeeds(t, createProfile, *seedCount/20, []string{"stream: latency checked"})
+}
+
 func TestSeedDeterminesTheStreams(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/200; seed++ {
 		if actual, expected := runWithProfile(seed, io.Discard, drawStreamProfile), runWithProfile(seed, nil, drawStreamProfile); actual.TraceHash != expected.TraceHash {
