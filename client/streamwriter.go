@@ -27,6 +27,8 @@ const (
 	partRetryDelay = 100 * time.Millisecond
 	// formatRetryDelay separates the checks of a cluster whose upgrade is not finished.
 	formatRetryDelay = 200 * time.Millisecond
+	// spoolOpenTimeout is how long a stream waits for the cluster of its spool before it starts without it.
+	spoolOpenTimeout = 2 * time.Second
 )
 
 // Acknowledgment says that a frame of a Stream is saved, and every frame before it.
@@ -78,8 +80,8 @@ type Stream struct {
 	windowBytes int
 }
 
-// OpenStream starts a stream, which lasts until Close, a failure or the end of ctx. Opening needs the cluster.
-// From then on the stream waits out every outage, and fails only on a refusal such as ErrNoSpace or ErrUnauthenticated.
+// OpenStream starts a stream, which lasts until Close, a failure or the end of ctx. Opening needs the cluster,
+// unless the spool has had a frame. The stream waits out every outage, and fails only on a refusal such as ErrNoSpace.
 func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamConfig) (*Stream, error) {
 	if config.WindowBytes == 0 {
 		config.WindowBytes = resources.ReadLimits().LimitClientBytes(DefaultStreamWindowBytes)
@@ -91,11 +93,10 @@ func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamCon
 	if c.direct != nil {
 		return nil, protocol.Errorf(ErrInvalidArgument, "a stream spans chains, and a Direct view has one server")
 	}
-	clusterID, err := c.waitForStreamFormat(ctx)
-	if err != nil {
+	sender := &partSender{client: c, config: config}
+	if err := sender.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
-	sender := &partSender{client: c, config: config}
 	writerConfig := streamwriter.Config{
 		Runtime: c.runtime, Prefix: prefix, Writer: record.BindWriter(c.drawRandomBlock(), prefix), WindowBytes: config.WindowBytes,
 		Send: sender.sendPart, Acknowledge: config.acknowledgeFrames, Warn: config.reportWarning,
@@ -104,7 +105,7 @@ func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamCon
 		},
 	}
 	if path := config.SpoolDirectory; path != "" {
-		writerConfig.Spool = &streamwriter.SpoolConfig{Directory: spool.SelectDirectory(ctx, path), Path: path, ClusterID: clusterID, LimitBytes: config.SpoolBytes}
+		writerConfig.Spool = &streamwriter.SpoolConfig{Directory: spool.SelectDirectory(ctx, path), Path: path, ClusterID: sender.clusterID, LimitBytes: config.SpoolBytes}
 	}
 	writer, err := streamwriter.Open(ctx, writerConfig)
 	if err != nil {
@@ -113,10 +114,27 @@ func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamCon
 	return &Stream{writer, config.WindowBytes}, nil
 }
 
-// waitForStreamFormat returns the ID of the cluster once its heads take the parts of a stream.
-func (c *Client) waitForStreamFormat(ctx context.Context) (clusterID string, err error) {
-	o := c.startOptionalOperation(ctx)
+// identifyCluster sets s.clusterID. During an outage, that is the one of the spool, if it has one.
+func (s *partSender) identifyCluster(ctx context.Context) error {
+	if path := s.config.SpoolDirectory; path != "" {
+		s.clusterID = spool.FindClusterID(spool.SelectDirectory(ctx, path))
+	}
+	o := s.client.startOptionalOperation(ctx)
 	o.isWrite = true
+	if s.clusterID != "" {
+		o.deadline = earlierTime(o.deadline, o.startTime.Add(spoolOpenTimeout))
+	}
+	clusterID, err := o.waitForStreamFormat()
+	if s.clusterID != "" && errors.Is(err, ErrUnavailable) {
+		s.config.reportWarning(err)
+		return nil
+	}
+	s.clusterID = clusterID
+	return err
+}
+
+// waitForStreamFormat returns the ID of the cluster once its heads take the parts of a stream.
+func (o *operation) waitForStreamFormat() (clusterID string, err error) {
 	m, err := o.waitForMap(0)
 	for err == nil && m.CheckStreamFormat() != nil {
 		refusal := protocol.Errorf(ErrUnavailable, "%v", m.CheckStreamFormat())
@@ -196,8 +214,9 @@ func (config *StreamConfig) reportWarning(err error) {
 
 // partSender stores the parts of one stream. It is safe for concurrent use.
 type partSender struct {
-	client *Client
-	config StreamConfig
+	client    *Client
+	config    StreamConfig
+	clusterID string
 	// warningTime is that of the last warning, or nil.
 	warningTime atomic.Pointer[time.Time]
 }
@@ -213,7 +232,7 @@ func (s *partSender) sendPart(ctx context.Context, write record.Record, payload 
 			o.deadline = start.Add(limit)
 			o.isDeadlineFixed = true
 		}
-		isAmbiguous, err := o.routeWrite(r, appendOptions{})
+		isAmbiguous, err := s.routePart(o, r)
 		if err == nil {
 			return r.receipt, nil
 		}
@@ -229,4 +248,17 @@ func (s *partSender) sendPart(ctx context.Context, write record.Record, payload 
 			return protocol.Receipt{}, err
 		}
 	}
+}
+
+// routePart sends nothing to another cluster than that of a stream that was opened during an outage.
+func (s *partSender) routePart(o *operation, r *writeRequest) (isAmbiguous bool, err error) {
+	o.isWrite = true
+	m, err := o.waitForMap(0)
+	if err != nil {
+		return false, err
+	}
+	if m.ClusterID != s.clusterID {
+		return false, protocol.Errorf(ErrInvalidArgument, "the spool %q belongs to cluster %q, and the servers to %q", s.config.SpoolDirectory, s.clusterID, m.ClusterID)
+	}
+	return o.routeWrite(r, appendOptions{})
 }

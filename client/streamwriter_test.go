@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/client/spool"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/spooltest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -28,7 +31,8 @@ type mockStream struct {
 	acknowledgedCount, warningCount int
 }
 
-func (m *mockCluster) openStream(c *Client, config StreamConfig) *mockStream {
+// openStream needs one of disks if config has a spool.
+func (m *mockCluster) openStream(c *Client, config StreamConfig, disks ...*memoryfilesystem.FileSystem) *mockStream {
 	m.clusterMap.MinimumFormat = cluster.StreamFormat
 	s := &mockStream{mock: m}
 	config.WindowBytes = testWindowBytes
@@ -38,7 +42,11 @@ func (m *mockCluster) openStream(c *Client, config StreamConfig) *mockStream {
 		return nil
 	}
 	var err error
-	s.Stream, err = c.OpenStream(m.t.Context(), "camera", config)
+	ctx := m.t.Context()
+	if config.SpoolDirectory != "" {
+		ctx = spool.InjectDirectory(ctx, spooltest.Directory{FileSystem: disks[0], Path: config.SpoolDirectory})
+	}
+	s.Stream, err = c.OpenStream(ctx, "camera", config)
 	m.requireSuccess(err)
 	return s
 }
@@ -132,6 +140,36 @@ func TestStreamOutlastsAnOutageUnlessItHasATimeout(t *testing.T) {
 		}
 		m.expectFrames(c, &Position{}, []string{"unlimited"})
 	})
+}
+
+func TestSpoolStartsDuringAnOutageAndServesOnlyItsCluster(t *testing.T) {
+	for _, clusterID := range []string{"mock", "other"} {
+		runMock(t, 1, func(m *mockCluster, c *Client) {
+			config, disk := StreamConfig{SpoolDirectory: "/spool"}, memoryfilesystem.New()
+			s := m.openStream(c, config, disk)
+			m.requireSuccess(errors.Join(s.WriteFrame([]byte("before")), s.Close()))
+			for _, server := range m.chains[0].servers {
+				server.kill()
+			}
+			start := m.scheduler.Now()
+			s = m.openStream(m.newClient(), config, disk)
+			if actual := m.scheduler.Now() - start; actual > 3*time.Second || s.NextFrame() != 1 || s.warningCount != 1 {
+				t.Errorf("frame %d is next after %v and %d warnings, expected frame 1 after one", s.NextFrame(), actual, s.warningCount)
+			}
+			m.requireSuccess(s.WriteFrame([]byte("during")))
+			m.scheduler.Sleep(time.Minute)
+			m.clusterMap.ClusterID = clusterID
+			for _, server := range m.chains[0].servers {
+				server.start()
+			}
+			if clusterID == "mock" {
+				m.requireSuccess(s.Close())
+				m.expectFrames(c, &Position{}, []string{"before", "during"})
+			} else if expectCode(t, s.Close(), ErrInvalidArgument); len(m.chains[0].writes) != 1 {
+				t.Errorf("the other cluster got %d writes, expected none", len(m.chains[0].writes)-1)
+			}
+		})
+	}
 }
 
 // TestRefusalEndsAStreamWithItsCode includes an attempt without an answer, after which Append would say unavailable.

@@ -95,6 +95,9 @@ var _ = registerMutants([]mutant{
 	{"R32", "A spool serves another prefix", nameWriterTest("TestSpoolIsLockedAndBound"), []edit{
 		{"client/spool/recover.go", " || header.prefix != s.config.Prefix", ""},
 	}},
+	{"R32", "A spool that starts during an outage serves another cluster", testID{"client", "TestSpoolStartsDuringAnOutageAndServesOnlyItsCluster"}, []edit{
+		{"../client/streamwriter.go", "if m.ClusterID != s.clusterID {", "if false {"},
+	}},
 	{"R32", "A spool grows beyond its limit", nameWriterTest("TestFullSpoolBlocksAndDropsNothing"), []edit{
 		{"client/streamwriter/spooling.go", "return s.usedBytes+requiredBytes <= config.LimitBytes", "return true"},
 	}},

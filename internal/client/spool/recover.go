@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,26 @@ const searchBytes = 1 << 20
 
 // ErrForeign is wrapped by the error for a spool of another cluster or prefix.
 var ErrForeign = errors.New("the spool belongs to another stream")
+
+// FindClusterID returns the cluster to which the spool in directory is bound. It is empty for a new spool, and
+// after any failure, which Open reports.
+func FindClusterID(directory Directory) string {
+	names, _ := directory.List()
+	index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) })
+	if index < 0 {
+		return ""
+	}
+	file, err := directory.Open(names[index])
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	header, err := (&segmentReader{file: file}).readSegmentHeader()
+	if err != nil {
+		return ""
+	}
+	return header.clusterID
+}
 
 // recoverSegments sets s.segments and s.end, and returns the parts of all whole frames.
 func (s *Spool) recoverSegments() (entries []Entry, err error) {
