@@ -151,7 +151,7 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	if isSearching {
 		watcher = f.operation.signal
 	}
-	rank, retryTime := f.router.findAlternative(f.ranking, suspected.since, now, watcher, f.isExcluded)
+	rank, retryTime := f.router.findAlternative(f.ranking, suspected, now, watcher, f.isExcluded)
 	switch {
 	case rank < 0 && isSearching:
 		return retryTime

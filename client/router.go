@@ -86,6 +86,7 @@ type chainLoad struct {
 	pollTime           time.Time
 	pollEpoch          uint64
 	congestion         placement.ChainCongestion
+	peakLatency        latencyPeak
 	probes             [roleCount]probeState
 	readerFailureTimes [roleCount]time.Time
 }
@@ -228,6 +229,9 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	defer r.mutex.Unlock()
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.budget.Deposit()
+	if sizeBytes < placement.LargeBlobBytes {
+		chain.load.peakLatency.observe(latency, now)
+	}
 	if chain.load.avoidance.cause != causeLatency {
 		chain.load.avoidance = avoidance{}
 	}
@@ -306,15 +310,16 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 }
 
 // findAlternative returns the index in ranking of a chain that does better than one that has
-// been suspected since suspicionStart. isExcluded marks the indexes to skip. If there is
+// been suspected. isExcluded marks the indexes to skip. If there is
 // none yet it returns -1, and the caller tries again at retryTime or when watcher is notified.
 //
 // The evidence is the answer to a probe that was sent during the suspicion. It counts only
 // from computeMoveTime on. So nothing moves if every server is paused or overloaded, or if this
 // client's own link or processor is.
-func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int, retryTime time.Time) {
+func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int, retryTime time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	suspicionStart := suspected.since
 	age := now.Sub(suspicionStart)
 	probeLimit := 1 + int(age/searchInterval)
 	retryTime = suspicionStart.Add(secondProbeMultiple * r.timers[roleHead].SilenceTimeout())
@@ -332,6 +337,9 @@ func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time
 		address := r.topology.locateServer(chain, roleHead)
 		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < alternativeLifetime
 		switch {
+		case !suspected.isSilent && age < chain.load.peakLatency.measure(now)-minLateAge:
+			// Overloaded heads report stalls in turn, and a move would only send the write again.
+			retryTime = earlierTime(retryTime, now.Add(minLateAge))
 		case !isFresh:
 			r.probeServer(chain, roleHead, address)
 			state.addWatcher(watcher)

@@ -14,9 +14,11 @@ import (
 const (
 	// An attempt is late once it has taken minLateAge, and lateAgeMultiple times what another chain would.
 	// A small one also needs a probe of its own head that shows minLateProbeDelay.
-	minLateAge        = 250 * time.Millisecond
+	minLateAge        = 400 * time.Millisecond
 	lateAgeMultiple   = 3
 	minLateProbeDelay = 100 * time.Millisecond
+	// It must also have taken peakLatencyMultiple times the other chain's recent peak, since a head does not see the backlog in its sockets.
+	peakLatencyMultiple = 2
 	// A probe that took maxLateProbeDuration may have waited for a pause that has ended, so it is repeated.
 	maxLateProbeDuration = time.Second
 	// A probe's answer predicts the latency for delayLifetimeMultiple times the delay that it shows, and at least for minLateAge.
@@ -26,6 +28,22 @@ const (
 	// A large blob that would take longer than maxResendLatency stays, since a second copy would cost too much of a slow link.
 	maxResendLatency = 500 * time.Millisecond
 )
+
+// latencyPeak is the highest recent latency of a head's probes and small writes. It falls by half of the time that passes.
+type latencyPeak struct {
+	latency time.Duration
+	time    time.Time
+}
+
+func (p *latencyPeak) measure(now time.Time) time.Duration {
+	return max(p.latency-now.Sub(p.time).Abs()/2, 0)
+}
+
+func (p *latencyPeak) observe(latency time.Duration, now time.Time) {
+	if latency >= p.measure(now) {
+		*p = latencyPeak{latency, now}
+	}
+}
 
 // leaveIfLate moves an attempt to a much faster chain. It returns the time by which it must be called again.
 func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
@@ -37,10 +55,7 @@ func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
 	if lateAge := f.scaleHedgeDelay(minLateAge); age < lateAge {
 		return c.call.sendTime.Add(lateAge)
 	}
-	rank := -1
-	if f.sizeBytes >= placement.LargeBlobBytes || f.router.isHeadLate(c.chain, c.call, now, f.operation.signal) {
-		rank = f.findFasterChain(age/lateAgeMultiple, now)
-	}
+	rank := f.findFasterChain(age, now)
 	if rank < 0 || !f.router.avoidChain(c.chain, causeLatency, now) {
 		return now.Add(age / 4)
 	}
@@ -51,9 +66,8 @@ func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
 
 // isHeadLate reports whether call is late for this client, and the probes of its head show that other writes are too.
 // Receipts suppress the usual probes, so it sends one unless it has a recent answer, and notifies watcher when that ends.
+// The caller holds mutex.
 func (r *router) isHeadLate(chain *chainView, call pooledCall, now time.Time, watcher platform.Signal) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if now.Sub(call.sendTime) < r.timers[roleHead].ProbeDelay() {
 		return false
 	}
@@ -70,10 +84,10 @@ func (s *probeState) predictsLatency(address string, now time.Time) bool {
 	return s.address == address && now.Sub(s.answerTime).Abs() < max(minLateAge, delayLifetimeMultiple*s.measureDelay())
 }
 
-// findFasterChain returns the index in ranking of the first usable chain, if that would answer within maxLatency.
+// findFasterChain returns the index in ranking of the first usable chain, if that would answer in a fraction of the active attempt's age.
 // Otherwise it returns -1. The operation is notified when a probe ends that may change the result.
-func (f *failover) findFasterChain(maxLatency time.Duration, now time.Time) (index int) {
-	r := f.router
+func (f *failover) findFasterChain(age time.Duration, now time.Time) (index int) {
+	r, active, maxLatency := f.router, &f.candidates[f.active], age/lateAgeMultiple
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, id := range f.ranking {
@@ -81,9 +95,16 @@ func (f *failover) findFasterChain(maxLatency time.Duration, now time.Time) (ind
 		if f.isExcluded(index) || r.describeChain(chain, now).IsImpaired {
 			continue
 		}
+		// Two slow chains indicate a general overload, so no third is tried.
+		if age < peakLatencyMultiple*chain.load.peakLatency.measure(now) {
+			break
+		}
+		if f.sizeBytes < placement.LargeBlobBytes && !r.isHeadLate(active.chain, active.call, now, f.operation.signal) {
+			break
+		}
 		if f.sizeBytes >= placement.LargeBlobBytes {
 			// Only receipts show what this client's own link does to a large blob. Those of the active chain precede its delay.
-			latency := cmp.Or(chain.largeWindow.predictLatency(f.sizeBytes, now), f.candidates[f.active].window.predictLatency(f.sizeBytes, now))
+			latency := cmp.Or(chain.largeWindow.predictLatency(f.sizeBytes, now), active.window.predictLatency(f.sizeBytes, now))
 			if latency == 0 || latency > min(maxLatency, maxResendLatency) {
 				continue
 			}

@@ -53,6 +53,23 @@ func TestAppendsStayWhileEveryChainIsSlow(t *testing.T) {
 	})
 }
 
+func TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+			home := m.warmUp(c)
+			// The other head reports no queue, since its backlog is still in its sockets.
+			m.slowDown(home, 800*time.Millisecond)
+			c.topology.findChain(uint32(1-home)).load.peakLatency.observe(2*time.Second, m.process.Now())
+			m.chains[home].load.IsStalled = isStalled
+			writeCount := m.countWrites()
+			m.appendText(c, "camera", "frame")
+			if actual := m.countWrites() - writeCount; actual != 1 {
+				t.Errorf("is_stalled=%t: %d writes, expected 1", isStalled, actual)
+			}
+		})
+	}
+}
+
 func TestConcurrentLargeAppendsLeaveASlowChain(t *testing.T) {
 	blob := string(generateBytes(MaxBlobBytes / 2))
 	runMockWithLoad(t, 3, func(m *mockCluster, c *Client) {

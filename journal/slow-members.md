@@ -30,13 +30,14 @@ A process that runs for over 0.1 s at a time is tested for a third of its last d
 
 ## Leaving a slow chain
 
-An attempt moves once it has taken 250 ms, its own head's probe shows 100 ms, and another head's probe predicts a third of its age. The chain is then avoided for 2 s, whatever receipts arrive.
+An attempt moves once it has taken 400 ms, its own head's probe shows 100 ms, and another head's probe predicts a third of its age. The chain is then avoided for 2 s, whatever receipts arrive.
 A large blob compares with the client's recent receipts instead, and only if a copy would take under 0.5 s.
 
 | Version | Failure |
 | --- | --- |
 | No probe of the own head | A single held request moved, and 65 of 9,900 appends were stored twice after a pause of all servers |
 | Compare the two probes instead of the age; the other chain's mean latency counts too | Stale values of 300 and 100 ms blocked the move for 0.9 s |
+| 250 ms, and only the other head's probe | After a pause of all servers at 90%, 7,500 of 75,000 appends moved and 2,000 were stored twice, against 340 without the rule. A head does not see the backlog in its sockets. Now the age must also be twice the other chain's recent peak: 500 moved, and 180 were stored twice |
 | Large blobs by mean latency | On a slow client link, a blob was sent twice |
 
 ## The connections after a fail-over

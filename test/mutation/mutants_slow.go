@@ -40,6 +40,12 @@ var _ = registerMutants([]mutant{
 	{"P5", "A late append moves to a chain that is as slow", testID{"client", "TestAppendsStayWhileEveryChainIsSlow"}, []edit{
 		{"../client/slowchain.go", "case state.measureDelay() > maxLatency:", "case false:"},
 	}},
+	{"P5", "A late append moves to a chain that was as slow a moment ago", testID{"client", "TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo"}, []edit{
+		{"../client/slowchain.go", "if age < peakLatencyMultiple*", "if age < 0*"},
+	}},
+	{"P5", "A stalled append moves to a chain that was as slow a moment ago", testID{"client", "TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo"}, []edit{
+		{"../client/router.go", "case !suspected.isSilent && age <", "case false && age <"},
+	}},
 	{"P5", "A large append waits for a slow chain", testID{"client", "TestConcurrentLargeAppendsLeaveASlowChain"}, []edit{
 		{"../client/slowchain.go", "latency == 0 ||", "latency >= 0 ||"},
 	}},
