@@ -109,26 +109,48 @@ func (c *chain) waitForStatus(ctx context.Context, node localcluster.Node, isRea
 
 // createDeficit kills the target, and appends what it will lack. It then ends the epoch, so that the sources can archive all of that.
 func (c *chain) createDeficit(ctx context.Context) (*bench.Load, error) {
-	if err := c.Kill(c.target.Name); err != nil {
-		return nil, err
+	if !*losesDisk {
+		if err := c.Kill(c.target.Name); err != nil {
+			return nil, err
+		}
 	}
 	deficit, err := bench.Start(ctx, bench.Config{NewClient: c.newClient, Profile: "mixed", Connections: connectionCount, Zipf: 1, MaxBytes: *deficitBytes, VerifyEvery: verifyEvery})
 	if err != nil {
 		return nil, err
 	}
 	<-deficit.Done()
+	if *losesDisk {
+		if err := c.destroyDisk(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.Restart(c.sources[0].Name); err != nil {
 		return nil, err
 	}
 	for _, node := range c.sources {
 		if _, err := c.waitForStatus(ctx, node, func(status protocol.ServerStatus) bool {
-			isArchived := status.UnarchivedBytes == nil || *status.UnarchivedBytes == 0
-			return status.IsServing && len(status.Projection.Members) == len(c.sources) && status.MissingBytes != nil && isArchived
+			return status.IsServing && len(status.Projection.Members) == len(c.sources) && status.MissingBytes != nil && isArchived(status)
 		}); err != nil {
 			return nil, err
 		}
 	}
 	return deficit, nil
+}
+
+// destroyDisk kills the target once it has archived its log, and deletes its last directory.
+func (c *chain) destroyDisk(ctx context.Context) error {
+	if err := errors.Join(c.Restart(c.sources[0].Name), c.WaitUntilHealthy(ctx)); err != nil {
+		return err
+	}
+	if _, err := c.waitForStatus(ctx, c.target, isArchived); err != nil {
+		return err
+	}
+	directories := slices.Concat(c.target.DataDirectories, c.target.ArchiveDirectories)
+	return errors.Join(c.Kill(c.target.Name), os.RemoveAll(directories[len(directories)-1]))
+}
+
+func isArchived(status protocol.ServerStatus) bool {
+	return status.UnarchivedBytes == nil || *status.UnarchivedBytes == 0
 }
 
 // verifyData reads a sample of each load's appends back, and then lets every server check its files.

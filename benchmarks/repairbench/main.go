@@ -37,6 +37,7 @@ var (
 	appendRate       = flag.Float64("rate", 7500, "live appends per second; 7,500 are 100 MB/s")
 	packSize         = flag.String("pack-size", "", "give each server 2 archive disks, and let the deficit be packs of this size")
 	diskCount        = flag.Int("disks", 1, "log directories per server")
+	losesDisk        = flag.Bool("loses-disk", false, "let the server store the deficit, and then lose its last directory; it needs -disks 2 or -pack-size")
 	serverCPUs       = flag.String("server-cpus", "", "a taskset list for each server, such as 0-5/6-11/12-17")
 	baselineDuration = flag.Duration("baseline", 4*time.Second, "length of the measurement without repair")
 	hookCommand      = flag.String("hook", "", "shell command to start with the repair; TARGET_PID and SOURCE_PID name two servers")

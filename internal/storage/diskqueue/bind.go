@@ -1,6 +1,7 @@
 package diskqueue
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
@@ -70,6 +71,25 @@ type boundFile struct {
 
 func (f *boundFile) ReadAt(destination []byte, offset int64) (int, error) {
 	return f.queue.readAt(f.requester, f.File, destination, offset)
+}
+
+// ReadOwned saves the copies of a direct read that takes one turn.
+func (f *boundFile) ReadOwned(length int, offset int64) (*buffer.Buffer, error) {
+	q := f.queue
+	if _, hasCache := f.File.(filesystem.CachedFile); hasCache || f.requester.Class < Archive || length > q.makePlan().computeTurnBytes() {
+		return filesystem.ReadIntoNewBuffer(f, length, offset)
+	}
+	var data *buffer.Buffer
+	o := &operation{Requester: f.requester, cost: seekCost + cost(length)}
+	err := q.runDetachable(o, func() (err error) {
+		q.recordRead(o, f.File, makeRange(offset, length))
+		data, err = filesystem.ReadOwned(f.File, length, offset)
+		return err
+	}, func() { data.Release() })
+	if IsRefusal(err) {
+		return nil, err
+	}
+	return data, err
 }
 
 func (f *boundFile) WriteBuffers(buffers [][]byte, offset int64) error {

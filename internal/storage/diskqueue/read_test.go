@@ -167,3 +167,23 @@ func TestMetadataWriteDoesNotShortenTheTurnsOfAnArchiveDisk(t *testing.T) {
 		f.expectRequests(1, 8*mebibyte)
 	})
 }
+
+func TestOwnedReadIsScheduledAndLeavesAHungDisk(t *testing.T) {
+	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
+		file, err := f.queue.Bind(newRequester(diskqueue.Repair), f.disk).Open("/pack", filesystem.Direct)
+		f.expectNoError(err)
+		// The second read takes several turns.
+		for _, length := range []int{4 * mebibyte, 20 * mebibyte} {
+			data, err := filesystem.ReadOwned(file, length, 0)
+			f.expectNoError(err)
+			if len(data.Bytes) != length {
+				t.Errorf("length = %d, expected %d", len(data.Bytes), length)
+			}
+		}
+		f.expectRequests(4, 24*mebibyte)
+		f.disk.IsHung = true
+		if data, err := filesystem.ReadOwned(file, mebibyte, 0); data != nil || !errors.Is(err, diskqueue.ErrStalled) {
+			t.Errorf("error = %v, expected ErrStalled and no buffer", err)
+		}
+	})
+}

@@ -16,12 +16,13 @@ import (
 // ReadPack returns a range of whole blocks of a pack's file from the device, valid or not.
 // A block that is valid only in another local file of the pack comes from that file.
 func (s *Service) ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error) {
-	data := buffer.Get(int(blocks.Length()))
-	view, err := s.config.Extents.Read(requester, id.Log, id.Start, func(view extent.View) error {
+	var data *buffer.Buffer
+	view, err := s.config.Extents.Read(requester, id.Log, id.Start, func(view extent.View) (err error) {
 		if !view.IsPack || view.Range != id.Range {
 			return extent.ErrChanged
 		}
-		return view.Segment.ReadPackBlocks(requester, data.Bytes, blocks.Start)
+		data, err = view.Segment.ReadPackBlocks(requester, blocks)
+		return err
 	})
 	var invalid rangeset.Set
 	if err == nil {
@@ -31,7 +32,6 @@ func (s *Service) ReadPack(requester diskqueue.Requester, id pack.ID, blocks ran
 		s.config.Extents.SuspectBlocks(view, blocks)
 	}
 	if err != nil {
-		data.Release()
 		return nil, fmt.Errorf("read blocks %v of %v: %w", blocks, id, err)
 	}
 	s.mergeUnusedBlocks(requester.Class, view.Segment, data.Bytes, blocks.Start, invalid)

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -77,9 +76,9 @@ func (s *Service) mergeUnusedBlocks(class diskqueue.Class, cataloged segment.Seg
 		if file.Segment == cataloged || isTemporary || len(invalid) == 0 {
 			continue
 		}
-		other := buffer.Get(len(data))
 		// A later repair reads an unreadable file again.
-		if file.ReadPackBlocks(diskqueue.Requester{Class: class}, other.Bytes, fileOffset) == nil {
+		other, err := file.ReadPackBlocks(diskqueue.Requester{Class: class}, rangeset.Range{Start: fileOffset, End: fileOffset + uint64(len(data))})
+		if err == nil {
 			valid := invalid.Subtract(id.FindInvalidBlocks(other.Bytes, fileOffset))
 			for _, r := range valid {
 				copy(data[r.Start-fileOffset:], other.Bytes[r.Start-fileOffset:r.End-fileOffset])

@@ -1,9 +1,14 @@
 package segment
 
 import (
+	"errors"
+	"io"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
-	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
 // OpenForUpdate opens an existing file of g for direct writes, which the caller passes to Disk.TrackWrite.
@@ -15,12 +20,23 @@ func (g Segment) OpenForUpdate(class diskqueue.Class, path string) (file filesys
 	return file, err
 }
 
-// ReadPackBlocks fills blocks from the device at fileOffset of the pack g. The disk's queue may refuse requester.
-func (g Segment) ReadPackBlocks(requester diskqueue.Requester, blocks []byte, fileOffset uint64) error {
+// ReadPackBlocks returns a range of whole blocks of the pack g from the device, with zeros beyond the end of
+// its file. The caller releases them. The disk's queue may refuse requester.
+func (g Segment) ReadPackBlocks(requester diskqueue.Requester, blocks rangeset.Range) (*buffer.Buffer, error) {
 	file, err := g.Disk.Queue.Bind(requester, g.Disk.FileSystem).Open(g.Path(), filesystem.Direct)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	return pack.Reader{ID: g.PackID(), File: retryingReader{file}}.ReadBlocks(blocks, fileOffset)
+	return disk.RetryTransient(func() (*buffer.Buffer, error) {
+		data, err := filesystem.ReadOwned(file, int(blocks.Length()), int64(blocks.Start))
+		if err != nil && !errors.Is(err, io.EOF) {
+			data.Release()
+			return nil, err
+		}
+		count := len(data.Bytes)
+		data.Bytes = data.Bytes[:blocks.Length()]
+		clear(data.Bytes[count:])
+		return data, nil
+	})
 }
