@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -20,6 +21,15 @@ func (s *Store) ComputeRepairAllowance() uint64 { return s.archiver.ComputeRepai
 func (s *Store) IsDiskFast(id string) bool {
 	d := s.disks.Find(id)
 	return d != nil && !d.Queue.Status().IsSeekLimited
+}
+
+// DescribeDiskAt returns the state of the queue of the disk that has offset of log, or the zero value if none has it.
+func (s *Store) DescribeDiskAt(log cluster.EpochID, offset uint64) diskqueue.Status {
+	view, err := s.extents.Find(log, offset)
+	if err != nil {
+		return diskqueue.Status{}
+	}
+	return view.Segment.Disk.Queue.Status()
 }
 
 // ListSegments returns the first extents of log that overlap ranges, are not packs, and have no known damage.

@@ -8,7 +8,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -72,9 +71,4 @@ func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes
 		return fmt.Errorf("write range %v of log %v: %w", written, log, err)
 	}
 	return nil
-}
-
-// HasSeekLimitedWriter reports whether log has an open segment on a disk that is as slow to seek as a hard disk.
-func (s *Store) HasSeekLimitedWriter(log cluster.EpochID) bool {
-	return s.writer.HasSeekLimitedSegment(log)
 }

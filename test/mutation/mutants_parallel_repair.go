@@ -25,6 +25,9 @@ var _ = registerMutants([]mutant{
 	{"R14", "Appends can stop repair", testID{repairPackage, "TestRateFollowsTheLatencyOfAppends"}, []edit{
 		{"server/repair/rate.go", "max(c.bytesPerSecond, minimumRate)", "max(c.bytesPerSecond, minimumRate/8)"},
 	}},
+	{"R18", "Appends wait behind a long write of repair", testID{repairPackage, "TestOnlyAHardDiskWithoutAppendsGetsLongWrites"}, []edit{
+		{"server/repair/transfer.go", " && !queue.HasLiveWrites", ""},
+	}},
 	{"P5", "Repair fills a small log disk", nameScript("TestP5RepairLeavesASmallLogDiskToAppends"), []edit{
 		{"server/repair/plan.go", "return willEnd && ", "return false && willEnd && "},
 	}},

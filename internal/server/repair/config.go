@@ -18,7 +18,7 @@ import (
 )
 
 // DefaultMemoryBytes is Config.MemoryBytes of a server with enough memory.
-const DefaultMemoryBytes = 256 << 20
+const DefaultMemoryBytes = 320 << 20
 
 // Config holds the dependencies of a Repairer.
 type Config struct {
@@ -58,6 +58,7 @@ type Inventory interface {
 	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
 	ListSegments(log cluster.EpochID, ranges rangeset.Set) []protocol.FileLocation
 	IsDiskFast(id string) bool
+	DescribeDiskAt(log cluster.EpochID, offset uint64) diskqueue.Status
 	SegmentBytes() uint64
 	ComputeRepairAllowance() uint64
 }
@@ -80,7 +81,6 @@ type LogWriter interface {
 	WriteInBackground(batches []*batch.Batch) error
 	WriteForReceipt(batches []*batch.Batch) error
 	WriteIntoMargin(batches []*batch.Batch) error
-	HasSeekLimitedWriter(log cluster.EpochID) bool
 	CloseSegmentsIn(log cluster.EpochID, ranges rangeset.Set)
 }
 

@@ -35,6 +35,8 @@ type Repairer struct {
 	// urgentFetchCount fills are waiting for a chunk. urgentFetchEnd is nil, or when the last such wait ended.
 	urgentFetchCount atomic.Int64
 	urgentFetchEnd   atomic.Pointer[time.Time]
+	// firstTransferTime is nil until a transfer of batches starts.
+	firstTransferTime atomic.Pointer[time.Time]
 	// runningFills maps the protocol.LogRange of each running fill for a seal to the *atomic.Pointer[error] for its result.
 	runningFills sync.Map
 	// failedFills maps the name of a peer to its last *failedFill.

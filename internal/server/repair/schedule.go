@@ -12,7 +12,7 @@ import (
 const fastDiskJobCount = 4
 
 // jobMemoryBytes has the buffers of one job of each kind. That of a gapJob includes its segment's index.
-var jobMemoryBytes = [...]int{packJob: 20 << 20, gapJob: 32 << 20, restoreJob: 64 << 20}
+var jobMemoryBytes = [...]int{packJob: 20 << 20, gapJob: 40 << 20, restoreJob: 64 << 20}
 
 var concurrentJobMessages = [...]string{
 	packJob: "concurrent copy of a pack started", gapJob: "concurrent copy of a gap started", restoreJob: "concurrent restore started",

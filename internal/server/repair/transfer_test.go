@@ -265,3 +265,58 @@ func TestRepairedBytesIncludeABatchThatAFailedSourceLeftUnfinished(t *testing.T)
 		}
 	})
 }
+
+// countingWriter reports every disk as a hard disk, and records the size of each write.
+type countingWriter struct {
+	LogWriter
+	Inventory
+	hasLiveWrites bool
+	writtenBytes  []uint64
+}
+
+func (w *countingWriter) DescribeDiskAt(cluster.EpochID, uint64) diskqueue.Status {
+	return diskqueue.Status{IsSeekLimited: true, HasLiveWrites: w.hasLiveWrites}
+}
+
+func (w *countingWriter) WriteInBackground(batches []*batch.Batch) error {
+	w.writtenBytes = append(w.writtenBytes, batches[len(batches)-1].Range().End-batches[0].Offset)
+	return w.LogWriter.WriteInBackground(batches)
+}
+
+func (m *target) useHardDisk(hasLiveWrites bool) *countingWriter {
+	w := &countingWriter{LogWriter: m.Writer, Inventory: m.Inventory, hasLiveWrites: hasLiveWrites}
+	m.Writer, m.Inventory = w, w
+	m.firstTransferTime.Store(new(m.Runtime.Now().Add(-time.Minute)))
+	return w
+}
+
+func TestOnlyAHardDiskWithoutAppendsGetsLongWrites(t *testing.T) {
+	s := newSource(48)
+	for _, hasLiveWrites := range []bool{false, true} {
+		runTarget(t, s, func(m *target) {
+			w := m.useHardDisk(hasLiveWrites)
+			m.expectRepair(s.listHoldings())
+			if actual := slices.Max(w.writtenBytes); hasLiveWrites != (actual <= hardDiskChunkBytes+2*largePayloadBytes) {
+				t.Errorf("has_live_writes=%t: the longest write has %d bytes", hasLiveWrites, actual)
+			}
+		})
+	}
+}
+
+func TestFailedSourceCostsNoVerifiedBatchOfALongWrite(t *testing.T) {
+	s := newSource(48)
+	failingOffset := s.batches[30].Offset
+	s.beforeReply = func(requested rangeset.Range) error {
+		if requested.Start >= failingOffset {
+			return protocol.Errorf(protocol.Unavailable, "injected failure")
+		}
+		return nil
+	}
+	runTarget(t, s, func(m *target) {
+		m.useHardDisk(false)
+		m.repairLog()
+		if _, sentBytes := s.takeFetched(); !m.Held(testLog).Contains(rangeset.Range{End: failingOffset}) || m.RepairedBytes() != sentBytes {
+			t.Errorf("held ranges = %v and repaired_bytes = %d, expected at least [0, %d) and %d", m.Held(testLog), m.RepairedBytes(), failingOffset, sentBytes)
+		}
+	})
+}

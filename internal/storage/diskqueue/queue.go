@@ -154,6 +154,8 @@ type Status struct {
 	IsSeekLimited bool
 	// HasLiveLog is true if a log disk has, or has just had, an operation of class Live.
 	HasLiveLog bool
+	// HasLiveWrites is true if such an operation has just transferred data, which a test write does not.
+	HasLiveWrites bool
 	// HasRepair is true if the disk has just had an operation of class Repair.
 	HasRepair    bool
 	WaitingCount int
@@ -168,7 +170,7 @@ func (q *Queue) Status() Status {
 	now := q.runtime.Now()
 	return Status{
 		IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(), HasLiveLog: q.hasLiveLog(now), HasRepair: q.wasRecentlyUsed(Repair, now),
-		WaitingCount: q.waiting.count, BusyTimes: q.busyTimes,
+		HasLiveWrites: q.hasLiveWrites(now), WaitingCount: q.waiting.count, BusyTimes: q.busyTimes,
 	}
 }
 
@@ -297,6 +299,10 @@ func (q *Queue) isHung(now time.Time) bool {
 // hasLiveLog is false for an archive disk, whose operations of class Live are rare writes of metadata.
 func (q *Queue) hasLiveLog(now time.Time) bool {
 	return !q.isArchive.Load() && (q.liveCount > 0 || q.wasRecentlyUsed(Live, now))
+}
+
+func (q *Queue) hasLiveWrites(now time.Time) bool {
+	return now.Sub(q.liveWriteTime).Abs() < activityTimeout
 }
 
 func (q *Queue) wasRecentlyUsed(class Class, now time.Time) bool {

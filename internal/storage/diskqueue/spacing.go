@@ -28,7 +28,7 @@ func (q *Queue) reserveSyncTurn() (delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.runtime.Now()
-	if !q.device.isSeekLimited() || now.Sub(q.liveWriteTime).Abs() >= activityTimeout {
+	if !q.device.isSeekLimited() || !q.hasLiveWrites(now) {
 		return 0
 	}
 	// Even the first sync waits, because the start of a segment both causes it and has a commit of its own.

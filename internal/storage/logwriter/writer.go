@@ -122,13 +122,6 @@ func (w *Writer) ListOverwriters() (segments []segment.Segment) {
 	return segments
 }
 
-// HasSeekLimitedSegment reports whether log has an open segment on a disk that is as slow to seek as a hard disk.
-func (w *Writer) HasSeekLimitedSegment(log cluster.EpochID) bool {
-	return w.hasSegment(func(open *openSegment) bool {
-		return open.Log == log && !open.isClosing && open.Disk.Queue.Status().IsSeekLimited
-	})
-}
-
 // FindLatestDisk returns the disk of the latest write of log that w has synced, or nil.
 func (w *Writer) FindLatestDisk(log cluster.EpochID) *disk.Disk {
 	w.mutex.Lock()
