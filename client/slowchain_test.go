@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -148,6 +149,19 @@ func TestClientFindsTheNextEpochWithinAShortFailureTimeout(t *testing.T) {
 		m.scheduler.After(350*time.Millisecond, func() { m.changeEpoch(0, 1, 2) })
 		if _, latency := m.appendText(c, "camera", "frame"); latency > 500*time.Millisecond {
 			t.Errorf("latency = %v, expected at most 500ms", latency)
+		}
+	})
+}
+
+func TestWriteStatesItsStartOnlyOnceEveryServerReadsIt(t *testing.T) {
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "before the upgrade")
+		m.clusterMap = m.clusterMap.Next()
+		m.clusterMap.MinimumFormat = cluster.LatestFormat
+		expected := uint64(m.process.Now().UnixMilli())
+		m.appendText(m.newClient(), "camera", "after the upgrade")
+		if writes := m.chains[0].writes; writes[0].StartMilliseconds != 0 || writes[1].StartMilliseconds != expected {
+			t.Errorf("writes = %+v, expected the starts 0 and %d", writes, expected)
 		}
 	})
 }

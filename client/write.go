@@ -156,6 +156,9 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	}
 	o.isWrite = true
 	m, err := o.waitForMap(0)
+	if m != nil && m.SelectFormat() > cluster.OldestSupportedFormat {
+		r.StartMilliseconds = uint64(max(o.startTime.UnixMilli(), 0))
+	}
 	switch {
 	case err != nil:
 		return false, err

@@ -58,6 +58,15 @@ var _ = registerMutants([]mutant{
 	{"P5", "A client polls late whatever the failure timeout", testID{"client", "TestClientFindsTheNextEpochWithinAShortFailureTimeout"}, []edit{
 		{"../client/exchange.go", "o.client.topology.clusterMap.Load().FailureTimeout()", "cluster.DefaultFailureTimeout"},
 	}},
+	{"P5", "A client's writes leave the head's queue in arrival order", testID{"internal/server/replication/batcher", "TestOldestCallOfAClientGoesFirstInItsTurns"}, []edit{
+		{"server/replication/batcher/backlog.go", "if w.startMilliseconds != other.startMilliseconds {", "if false {"},
+	}},
+	{"P5", "A wrong clock passes other writes without limit", testID{"internal/server/replication/batcher", "TestOldestCallOfAClientGoesFirstInItsTurns"}, []edit{
+		{"server/replication/batcher/backlog.go", "arrival-maxPriorityAge.Milliseconds())", "0)"},
+	}},
+	{"P5", "A write states its start to a server of an earlier release", testID{"client", "TestWriteStatesItsStartOnlyOnceEveryServerReadsIt"}, []edit{
+		{"../client/write.go", "m.SelectFormat() > cluster.OldestSupportedFormat", "true"},
+	}},
 	{"P5", "An adoption waits until an idle disk counts as hung", testID{"internal/storage", "TestProjectionsAndMapsDoNotWaitUntilAnIdleDiskCountsAsHung"}, []edit{
 		{"storage/metadata/metadata.go", "logDisks, name, data, furtherCopyTimeout)", "logDisks, name, data, platform.NoTimeout)"},
 	}},

@@ -61,7 +61,10 @@ type Write struct {
 // Handle verifies an authorized write and replies to it asynchronously. It does not block.
 func (h *Head) Handle(w *Write) {
 	w.head = h
-	w.queued = batcher.Write{Item: batch.Item{Record: w.Record, Payload: w.Payload}, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: h.Runtime.Now()}
+	w.queued = batcher.Write{
+		Item: batch.Item{Record: w.Record, Payload: w.Payload}, Waiter: w, Client: w.Request.Caller().ID,
+		ArrivalTime: h.Runtime.Now(), StartMilliseconds: w.StartMilliseconds,
+	}
 	if w.Kind.HasPayload() {
 		actual, blockChecksums := record.ComputeChecksums(w.Payload)
 		if actual != w.Checksum {

@@ -43,14 +43,20 @@ type WriteRequest struct {
 	// IsForward marks a KindRedirect that sends the key's appends at Hop to another chain,
 	// unless this chain already has the key's blob or a forward for Hop.
 	IsForward bool
+	// StartMilliseconds, unless zero, is the Unix time at which the client's call began. A head serves each client's oldest
+	// write first. 2f5e6884 refuses it.
+	StartMilliseconds uint64
 	record.Record
 }
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *WriteRequest) Append(data []byte) []byte {
-	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1 || r.IsPinned && r.Key == record.Digest{}, r.Hop > 1, r.IsForward)
+	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1 || r.IsPinned && r.Key == record.Digest{}, r.Hop > 1, r.IsForward, r.StartMilliseconds != 0)
 	if r.Hop > 1 {
 		data = codec.AppendVarint(data, r.Hop)
+	}
+	if r.StartMilliseconds != 0 {
+		data = codec.AppendVarint(data, r.StartMilliseconds)
 	}
 	return appendRecord(data, &r.Record)
 }
@@ -59,11 +65,14 @@ func (r *WriteRequest) Append(data []byte) []byte {
 func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
 	r.Epoch = ReadEpoch(decoder)
-	var isFirstHopOrPinned, hasHop bool
-	decoder.ReadFlags(&r.IsRetry, &isFirstHopOrPinned, &hasHop, &r.IsForward)
-	r.Hop = 0
+	var isFirstHopOrPinned, hasHop, hasStart bool
+	decoder.ReadFlags(&r.IsRetry, &isFirstHopOrPinned, &hasHop, &r.IsForward, &hasStart)
+	r.Hop, r.StartMilliseconds = 0, 0
 	if hasHop {
 		r.Hop = decoder.ReadVarint()
+	}
+	if hasStart {
+		r.StartMilliseconds = decoder.ReadVarint()
 	}
 	readRecord(decoder, &r.Record)
 	hasKey := r.Key != record.Digest{}

@@ -43,6 +43,7 @@ var writeRequestCases = []struct {
 	{"forward", func(r *WriteRequest) {
 		r.Kind, r.IsForward, r.Key, r.Hop, r.Offset = record.KindRedirect, true, record.Digest{9}, 300, 7
 	}, nil},
+	{"start time", func(r *WriteRequest) { r.StartMilliseconds = 1 << 41 }, nil},
 	{"forward of another kind", func(r *WriteRequest) { r.IsForward, r.Key = true, record.Digest{9} }, InvalidArgument},
 	{"forward to an impossible chain", func(r *WriteRequest) {
 		r.Kind, r.IsForward, r.Key, r.Offset = record.KindRedirect, true, record.Digest{9}, 1<<32

@@ -1,7 +1,9 @@
 package batcher
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 )
@@ -16,11 +18,11 @@ func TestBacklogServesEachClientInBoundedRuns(t *testing.T) {
 		write.Client = admission.ClientID(1 + index%clientCount)
 		b.push(write)
 	}
-	var previous backlogEntry
+	var previous queuedWrite
 	runCount := 0
 	lastSubmissions := map[admission.ClientID]uint64{}
-	for len(b.writes) > 0 {
-		write := b.writes[0]
+	for len(b.turns) > 0 {
+		write := b.turns[0].queue.writes[0]
 		if b.pop() != write.Write {
 			t.Fatal("pop returned another write than the first")
 		}
@@ -35,5 +37,40 @@ func TestBacklogServesEachClientInBoundedRuns(t *testing.T) {
 	}
 	if expected := clientCount * writesPerClient * payloadBytes / runBytes; runCount != expected {
 		t.Errorf("the writes left in %d runs, expected %d", runCount, expected)
+	}
+}
+
+func TestOldestCallOfAClientGoesFirstInItsTurns(t *testing.T) {
+	var b backlog
+	start := time.Unix(1000, 0)
+	for _, queued := range []struct {
+		name         string
+		client       admission.ClientID
+		arrival, age time.Duration
+	}{
+		{"new", 1, 0, 0},
+		{"other client", 2, 0, 0},
+		{"canceled", 1, 0, 5 * time.Second},
+		{"clock ahead", 1, time.Second, -time.Hour},
+		{"old", 1, 2 * time.Second, 3 * time.Second},
+		{"clock behind", 1, maxPriorityAge + 2*time.Second, 10 * time.Minute},
+	} {
+		write := newNamedWrite("a")
+		write.Record.Name = queued.name
+		write.Client, write.sizeBytes, write.ArrivalTime = queued.client, runBytes, start.Add(queued.arrival)
+		write.StartMilliseconds = uint64(write.ArrivalTime.Add(-queued.age).UnixMilli())
+		b.push(write)
+	}
+	var removed []*Write
+	b.remove(func(write *Write) bool { return write.Record.Name == "canceled" }, &removed)
+	var actual []string
+	for len(b.turns) > 0 {
+		actual = append(actual, b.pop().Record.Name)
+		if isFirstQueued := !slices.Contains(actual, "new"); b.holdsThrough(1) != isFirstQueued {
+			t.Errorf("after %q: holdsThrough(1) = %t", actual, !isFirstQueued)
+		}
+	}
+	if expected := []string{"other client", "old", "new", "clock ahead", "clock behind"}; !slices.Equal(actual, expected) || len(removed) != 1 {
+		t.Errorf("order=%q removed_count=%d, expected %q and 1", actual, len(removed), expected)
 	}
 }

@@ -24,6 +24,8 @@ type Write struct {
 	Client admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time
+	// StartMilliseconds is that of protocol.WriteRequest.
+	StartMilliseconds uint64
 	// sequence counts from 1, in the order of writeQueue.writes.
 	sequence uint64
 	// sizeBytes is the result of EstimateBytes.
@@ -52,22 +54,22 @@ type writeQueue struct {
 	lastQueued, lastBatched, lastCommitted uint64
 }
 
-func (q *writeQueue) countWrites() int { return len(q.writes) + len(q.backlog.writes) }
+func (q *writeQueue) countWrites() int { return len(q.writes) + len(q.backlog.turns) }
 
 // peekNext returns the write that enters a batch next, or nil.
 func (q *writeQueue) peekNext() *Write {
 	switch {
 	case len(q.writes) > 0:
 		return q.writes[0]
-	case len(q.backlog.writes) > 0:
-		return q.backlog.writes[0].Write
+	case len(q.backlog.turns) > 0:
+		return q.backlog.peek()
 	}
 	return nil
 }
 
 func (q *writeQueue) push(write *Write) {
 	write.sizeBytes = write.EstimateBytes()
-	if q.queuedBytes < targetBatchBytes && len(q.backlog.writes) == 0 {
+	if q.queuedBytes < targetBatchBytes && len(q.backlog.turns) == 0 {
 		q.enqueue(write)
 	} else {
 		q.backlog.push(write)
@@ -92,7 +94,7 @@ func sumBytes(writes []*Write) (sizeBytes int) {
 // ones among them to canceled instead.
 func (q *writeQueue) takeBatch(targetBytes int, canceled *[]*Write) []*Write {
 	sizeBytes := sumBytes(q.writes)
-	for sizeBytes < targetBytes && len(q.backlog.writes) > 0 {
+	for sizeBytes < targetBytes && len(q.backlog.turns) > 0 {
 		write := q.backlog.pop()
 		sizeBytes += write.sizeBytes
 		q.enqueue(write)

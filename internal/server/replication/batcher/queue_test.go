@@ -103,7 +103,7 @@ func TestNewClientsStarveNoOther(t *testing.T) {
 			servedCount++
 		}
 	}
-	if clientCount := len(queue.backlog.clocks); servedCount != writeCount || clientCount > 20*writeCount {
+	if clientCount := len(queue.backlog.queues); servedCount != writeCount || clientCount > 20*writeCount {
 		t.Errorf("%d writes were served and %d clients are remembered, expected %d and few", servedCount, clientCount, writeCount)
 	}
 }
