@@ -11,11 +11,16 @@ func (System) MeasureCPUAvailability(duration time.Duration) float64 {
 	// maxStep is the longest time between two readings of the clock that counts as running.
 	const maxStep = 200 * time.Microsecond
 	start, startCPUTime, processorCount := time.Now(), measureCPUTime(), runtime.GOMAXPROCS(0)
-	var elapsed, running time.Duration
+	var elapsed, running, lastYield time.Duration
 	for elapsed < duration {
 		previous := elapsed
 		elapsed = time.Since(start)
 		running += min(elapsed-previous, maxStep)
+		// A starved server must not spend its little time on the test while it has work.
+		if elapsed-lastYield >= maxStep {
+			lastYield = elapsed
+			runtime.Gosched()
+		}
 	}
 	perProcessor := (measureCPUTime() - startCPUTime) / time.Duration(processorCount)
 	return min(float64(max(running, perProcessor))/float64(elapsed), 1)
