@@ -39,12 +39,12 @@ type layout struct {
 // testbed is one chain and its disks. Nothing stops them but the runner's exit.
 type testbed struct {
 	// keepsPageCache makes a measurement continue the previous one.
-	keepsPageCache      bool
-	caseName, directory string
-	disks               *diskSet
-	hasArchive          bool
-	endpoints           []string
-	servers             []*server
+	keepsPageCache             bool
+	caseName, directory        string
+	disks                      *diskSet
+	hasArchive, hasHardLogDisk bool
+	endpoints                  []string
+	servers                    []*server
 }
 
 type server struct {
@@ -82,6 +82,7 @@ func (t *testbed) mountDisks(disks layout) (devFlags []string, err error) {
 	case t.hasArchive:
 		dataCount, archiveCount = 0, disks.hardDiskCount
 	}
+	t.hasHardLogDisk = dataCount > 0
 	var mountPoints []string
 	for index := range serverCount {
 		parent := fmt.Sprintf("%s/cluster/server-%d", t.directory, index)
@@ -191,13 +192,33 @@ func stopServers(nodes ...*server) {
 	}
 }
 
-// restartServers ends the epoch, and waits until the chain is complete and its data is archived.
-func (t *testbed) restartServers() error {
-	stopServers(t.servers...)
+// startServersOnTimedLogDisks keeps the delays of hard log disks on during the start, because a server measures those disks then.
+func (t *testbed) startServersOnTimedLogDisks() error {
+	wasTimed := t.disks.isTimed
+	if _, err := t.disks.setTiming(wasTimed || t.hasHardLogDisk); err != nil {
+		return err
+	}
 	for _, node := range t.servers {
 		if err := t.startServer(node); err != nil {
 			return err
 		}
+	}
+	err := t.waitUntil(setupTimeout, func() error {
+		status, err := t.fetchStatus()
+		if err == nil && !status.isComplete() {
+			return errors.New("the chain is incomplete")
+		}
+		return err
+	})
+	_, timingError := t.disks.setTiming(wasTimed)
+	return errors.Join(err, timingError)
+}
+
+// restartServers ends the epoch, and waits until the chain is complete and its data is archived.
+func (t *testbed) restartServers() error {
+	stopServers(t.servers...)
+	if err := t.startServersOnTimedLogDisks(); err != nil {
+		return err
 	}
 	return t.waitUntil(setupTimeout, func() error {
 		status, err := t.fetchStatus()

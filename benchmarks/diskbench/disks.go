@@ -72,6 +72,7 @@ func serveDisks() error {
 
 // diskSet is the mounted hard disks of all servers.
 type diskSet struct {
+	isTimed     bool
 	mountPoints []string
 	requests    *json.Encoder
 	responses   *json.Decoder
@@ -87,7 +88,7 @@ func mountHardDisks(mountPoints []string) (*diskSet, error) {
 	if err := errors.Join(inputError, outputError, emulator.Start()); err != nil {
 		return nil, err
 	}
-	disks := &diskSet{mountPoints, json.NewEncoder(input), json.NewDecoder(output)}
+	disks := &diskSet{mountPoints: mountPoints, requests: json.NewEncoder(input), responses: json.NewDecoder(output)}
 	states, err := disks.setTiming(false)
 	if err != nil {
 		return nil, err
@@ -107,6 +108,7 @@ func mountHardDisks(mountPoints []string) (*diskSet, error) {
 
 // setTiming enables or disables the delays, and returns the state of each of mountPoints.
 func (d *diskSet) setTiming(isTimed bool) (states []diskState, err error) {
+	d.isTimed = isTimed
 	err = d.requests.Encode(emulatorRequest{len(d.mountPoints), isTimed})
 	if err == nil {
 		err = d.responses.Decode(&states)
