@@ -113,6 +113,9 @@ func TestScrubberResumesAfterARestart(t *testing.T) {
 		s.appendBlob("last")
 		s.restartAll() // Recovery would find damage in a segment that has no index yet.
 		s.sleep(settleDuration)
+		// A power loss that reverts the trimming of a spare file would make the next start scan that segment.
+		path, _ := s.c.findPayload("last")
+		s.c.disks.RestoreDevice(path, s.c.disks.Snapshot(path))
 		s.c.corruptPayload("last")
 		// Each process scrubs two blobs.
 		s.c.scrubBytesPerSecond = blobBytes
