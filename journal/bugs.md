@@ -108,6 +108,7 @@ so its passing at a later commit proves nothing.
 | 12401426, c1402c4; 16061712, f739b3b; with an unconfirmed cause: 14004302, 5be14a0; 16034871, ce646b4; 16043024, abb6862 | [seed-7](bugs/seed-7.md) |
 | 14001540, 3a07730 | [K8](bugs/K8.md) |
 | 14017926, 2207d63 | [record-7](bugs/record-7.md) |
+| 70, 74f1f0df | Retries missed P5 by 1.7 s, while two packs that were damaged on every server were restored. Why that took 14 s was not examined |
 | 18013062, 8673fc72 and be346cd | Like [reply-1](bugs/reply-1.md): pinned appends timed out while a seal waited for `declare-lost disk`. Why the checker did not excuse them was not examined |
 
 Two limits are by design:
