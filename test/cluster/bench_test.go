@@ -128,7 +128,7 @@ func TestBareConnectionReportsAFailureAndFindsTheNextHead(t *testing.T) {
 	t.Parallel()
 	runCluster(t, oneChain, func(f *fixture) {
 		config := bench.Config{
-			NewClient: f.NewClient, Bare: &bench.BareConfig{Network: platform.TCP{}}, Profile: "4k", Connections: 1,
+			NewClient: f.NewClient, Bare: &bench.BareConfig{Network: platform.TCP{}}, Profile: "4k", Connections: 1, Duration: time.Minute,
 			BeforeTiming: func(context.Context) error {
 				f.kill(f.members[0])
 				return nil
