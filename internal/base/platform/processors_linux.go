@@ -14,8 +14,8 @@ import (
 // the processors that its load needs. See journal/run-to-completion.md.
 const (
 	// A server with less than minSpareCores unused takes maxCount processors, or overloadCount if it had those.
-	// After shrinkDelay it keeps enough for its peak and targetSpareCores. Both margins are per core
-	// in use, if that is more than one, since a batch needs several processors at once. See journal/append-path.md.
+	// After shrinkDelay it keeps enough for its peak and targetSpareCores. A batch needs several processors at once, so beyond
+	// the first core that minimum is per core, and each core in use adds a spare one. See journal/append-path.md.
 	minSpareCores    = 0.25
 	targetSpareCores = 0.4
 	shrinkDelay      = 500 * time.Millisecond
@@ -53,7 +53,7 @@ func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	case isShort || cores < idleCores:
 		s.setCount(s.maxCount)
 	case s.peakAge >= shrinkDelay:
-		s.setCount(min(s.count, int(math.Ceil(s.peakCores+targetSpareCores*max(s.peakCores, 1)))))
+		s.setCount(min(s.count, int(math.Ceil(s.peakCores+targetSpareCores+max(s.peakCores-1, 0)))))
 	}
 }
 
