@@ -12,7 +12,7 @@ Roofline: a connection's reader needs about 0.85 ns per byte (the socket 0.2, AE
 Lanes replace the stripes. A piece states its batch's offset and its own position, so it needs no announcement, and each lane has its own reader.
 The reader that completes a batch verifies it. Whichever reader completes the next batch of the log delivers all that are ready, so there is no further task, and no hand-over.
 
-- A short link has 4 lanes and pieces of up to 512 KiB, so an ordinary batch is one piece. A long link keeps the stripes' 8 connections, 64 KiB and limit in flight.
+- A short link has 4 lanes and pieces of up to 512 KiB, so an ordinary batch is one piece. Below 200 MB/s it uses only the first lane. A long link keeps the stripes' 8 connections, 64 KiB and limit in flight.
 - A batch of up to 16 KiB stays on the stream along the chain, and is written by the task that accepts it. Offsets no longer wait behind batches.
 - The middle member relays each piece as it arrives, except the one that completes its batch. So the tail still never has a batch that the middle has refused.
 - The end of any lane ends the stream, which resumes at a batch boundary.
@@ -40,5 +40,25 @@ Lanes alone, on a 32-core VM whose host was busy, with TLS on tmpfs. The quietes
 
 So lanes help where bytes are the limit, and cost 3% at the average load. Small appends are [limited by latency](append-path.md).
 
-Reno instead of BBR, for every connection, saved 2 to 5% of the CPU for 8 MiB blobs and nothing for small ones, on a shared machine. It was not adopted:
+Pieces of 128 KiB, or 8 lanes, changed nothing on a quiet machine: 148,000 and 164,000 against 153,000 and 158,000 appends/s of 4 KiB, and 220 and 224 against 221 and 216 of 8 MiB.
+
+## Lanes hurt where the link is the limit
+
+Wrong guess: that unused bandwidth is all that more connections change. Four lanes share a saturated link, so four batches arrive together, each four times as late,
+and the next hop is idle meanwhile. These are 64 clients with mixed sizes, for 12 s, with each hop shaped by `htb`. The figures are for BBR; Reno's have the same order.
+
+| | 100 Mbit/s: appends/s | p99, ms | 800 Mbit/s: appends/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| Before lanes and persist marks | 626, 637, 698 | 276, 300, 285 | 3,950, 3,590, 3,660 | 50, 55, 54 |
+| Always 4 lanes | 423, 466, 379 | 569, 419, 449 | 4,330, 4,180, 4,100 | 54, 57, 58 |
+| The same with pieces of 64 KiB | 613 | 313 | 5,010 | 45 |
+| One lane while the kernel's delivery rate is under 250 MB/s | 573 | 401 | 5,120 | 44 |
+| One lane while the lanes carry under 200 MB/s: **chosen** | 827 | 251 | 4,780 | 43 |
+| Always one lane | 845 | 259 | 5,300 | 38 |
+
+The kernel's rate was no better at 100 Mbit/s, probably because a burst of two packets counts as a fast sample. The cost of the rule is that a lone large blob on an idle link gets one lane, as it did before.
+
+## Congestion control
+
+Reno instead of BBR, on the lanes, saved 5 to 8% of the servers' CPU for 8 MiB blobs on a quiet machine, and changed no rate. For every connection, it gave 5% more appends of 4 KiB. It was not adopted, since it matters only on a host whose operator has chosen BBR, and
 on a congested link a loss-based lane would yield to readers that use BBR.

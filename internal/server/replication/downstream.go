@@ -95,7 +95,7 @@ func (r *Replica) addLanes(stream link.Stream, address string) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.successor.AdoptLanes(r.Runtime, lanes) {
+	if r.successor.AdoptLanes(lanes) {
 		r.Logger.Debug("replication stream has lanes", "epoch", r.Projection.Epoch)
 	}
 }

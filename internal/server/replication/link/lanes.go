@@ -23,6 +23,10 @@ const (
 	// a limit the lanes overflowed the link's queue, and retransmissions tripled the p99.
 	minLaneWindowBytes = 192 << 10
 	laneBytesPerSecond = 50e6
+	// A short link uses only its first lane until it carries minBusyBytesPerSecond, measured over rateInterval. One task can
+	// encrypt that much, and the link may be the limit: batches that shared it would then all arrive late.
+	minBusyBytesPerSecond = 200e6
+	rateInterval          = 100 * time.Millisecond
 	// These divide Sender.PieceBytes into the largest piece on a long link, and the largest batch that takes no lane.
 	longLinkDivisor = 8
 	noLaneDivisor   = 32
@@ -30,12 +34,31 @@ const (
 
 // Lanes are the lane streams that belong to one stream to the successor.
 type Lanes struct {
-	chain *transport.Conn
-	lanes []*lane
+	runtime platform.Runtime
+	chain   *transport.Conn
+	lanes   []*lane
 	// roundTrip is the shortest of the lanes.
 	roundTrip time.Duration
 	// nextIndex is the lane after the one that was selected last.
 	nextIndex int
+	meter     rateMeter
+}
+
+// rateMeter measures the bytes that the sockets have accepted. Only writtenBytes may be used concurrently.
+type rateMeter struct {
+	// writtenBytes counts from startTime.
+	writtenBytes atomic.Int64
+	startTime    time.Time
+	wasBusy      bool
+}
+
+// isBusy reports whether the last whole interval had minBusyBytesPerSecond.
+func (m *rateMeter) isBusy(now time.Time) bool {
+	if elapsed := now.Sub(m.startTime).Abs(); elapsed >= rateInterval {
+		m.wasBusy = float64(m.writtenBytes.Swap(0)) >= minBusyBytesPerSecond*elapsed.Seconds()
+		m.startTime = now
+	}
+	return m.wasBusy
 }
 
 // lane is the sending end of a lane stream.
@@ -48,7 +71,7 @@ type lane struct {
 // OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
 // A successor of release 2f5e6884 refuses them.
 func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
-	opened := &Lanes{chain: chain.Conn, roundTrip: chain.roundTrip}
+	opened := &Lanes{runtime: d.Runtime, chain: chain.Conn, roundTrip: chain.roundTrip}
 	for index := 0; index < shortLinkLaneCount || opened.isLong() && index < longLinkLaneCount; index++ {
 		stream, err := d.OpenStream(address, protocol.StreamLane, uint64(index))
 		if err != nil {
@@ -64,12 +87,12 @@ func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
 func (l *Lanes) isLong() bool { return l.roundTrip >= minLongRoundTrip }
 
 // start makes the end of any lane end the stream along the chain, since the successor may then lack a piece.
-func (l *Lanes) start(runtime platform.Runtime) {
+func (l *Lanes) start() {
 	for _, lane := range l.lanes {
 		if l.isLong() {
 			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
 		}
-		runtime.Go(func() {
+		l.runtime.Go(func() {
 			_, _ = lane.ReadHeader() // The successor sends nothing, so this is the end of the stream.
 			l.chain.Close()
 		})
@@ -99,7 +122,10 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 		lane.queuedBytes.Add(int64(pieceBytes))
 		lane.Send(transport.Frame{
 			Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
-			Sent: func() { lane.queuedBytes.Add(-int64(pieceBytes)) },
+			Sent: func() {
+				lane.queuedBytes.Add(-int64(pieceBytes))
+				l.meter.writtenBytes.Add(int64(pieceBytes))
+			},
 		})
 		start += pieceBytes
 	}
@@ -108,6 +134,9 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 // selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
+	if !l.isLong() && !l.meter.isBusy(l.runtime.Now()) {
+		return l.lanes[0]
+	}
 	firstIndex := l.nextIndex
 	leastBytes := math.MaxInt
 	for distance := 0; distance < len(l.lanes) && leastBytes > 0; distance++ {

@@ -2,7 +2,6 @@ package link
 
 import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -29,13 +28,13 @@ func (s *Sender) ReplaceStream(conn *transport.Conn) {
 }
 
 // AdoptLanes uses opened from now on. It closes them and returns false if their stream was replaced.
-func (s *Sender) AdoptLanes(runtime platform.Runtime, opened *Lanes) bool {
+func (s *Sender) AdoptLanes(opened *Lanes) bool {
 	if s.conn != opened.chain {
 		opened.close()
 		return false
 	}
 	s.lanes = opened
-	opened.start(runtime)
+	opened.start()
 	return true
 }
 

@@ -1,0 +1,38 @@
+package link
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+)
+
+func TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy(t *testing.T) {
+	const busyBytes = minBusyBytesPerSecond * int64(rateInterval) / int64(time.Second)
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lanes{runtime: platform.System{}, lanes: []*lane{{}, {}, {}}}
+		l.lanes[1].queuedBytes.Store(1)
+		for _, step := range []struct {
+			name               string
+			writtenBytes       int64
+			elapsed, roundTrip time.Duration
+			expected           []int
+		}{
+			{"new", 0, 0, 0, []int{0, 0}},
+			{"below the rate", busyBytes - 1, rateInterval, 0, []int{0, 0}},
+			{"within an interval", busyBytes, rateInterval / 2, 0, []int{0, 0}},
+			{"busy", 0, rateInterval / 2, 0, []int{0, 2}},
+			{"after a pause", busyBytes, 2 * rateInterval, 0, []int{0, 0}},
+			{"long", 0, 0, minLongRoundTrip, []int{0, 2}},
+		} {
+			l.roundTrip = step.roundTrip
+			l.meter.writtenBytes.Add(step.writtenBytes)
+			time.Sleep(step.elapsed)
+			if actual := []int{slices.Index(l.lanes, l.selectLane()), slices.Index(l.lanes, l.selectLane())}; !slices.Equal(actual, step.expected) {
+				t.Errorf("%s: lanes = %v, expected %v", step.name, actual, step.expected)
+			}
+		}
+	})
+}
