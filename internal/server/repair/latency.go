@@ -13,6 +13,8 @@ import (
 type appendTotals struct {
 	headName    string
 	incarnation uint64
+	// epoch is the latest that the head knows.
+	epoch uint64
 	count       uint64
 	latencySum  time.Duration
 }
@@ -41,7 +43,7 @@ func (r *Repairer) sampleAppends() appendTotals {
 	} else if peer := r.Topology.Snapshot().FindPeer(name); peer != nil && !peer.IsSilent() {
 		status = r.fetchStatus(peer)
 	}
-	return appendTotals{status.Name, status.Incarnation, status.Counters.Appends, status.AppendLatency.Sum}
+	return appendTotals{status.Name, status.Incarnation, status.Projection.ID().Number, status.Counters.Appends, status.AppendLatency.Sum}
 }
 
 // fetchStatus returns the zero value after a failure. Unlike Client.Call, it leaves the heartbeats' connection open after a timeout.

@@ -117,21 +117,22 @@ func (p *pacer) runController() {
 			isControlled = p.isControlled
 		})
 		if needsBaseline {
-			current = p.measureBaseline()
+			current = p.measureBaseline(previous.epoch)
 		}
 		previous, startTime = current, p.runtime.Now()
 	}
 }
 
-// measureBaseline pauses repair, and returns the totals at the end of that.
-func (p *pacer) measureBaseline() appendTotals {
+// measureBaseline pauses repair, and returns the totals at the end of that. A change from epoch
+// has delayed the appends, so the result is then discarded.
+func (p *pacer) measureBaseline(epoch uint64) appendTotals {
 	p.pause.Acquire(p.runtime)
 	defer p.pause.Release()
 	platform.Sleep(p.runtime, drainDuration)
 	first := p.sampleAppends()
 	platform.Sleep(p.runtime, adjustmentInterval)
 	last := p.sampleAppends()
-	if meanLatency, isKnown := last.computeMeanLatencySince(first); isKnown {
+	if meanLatency, isKnown := last.computeMeanLatencySince(first); isKnown && last.epoch == epoch {
 		p.withMutex(func() { p.controller.setBaseline(p.runtime.Now(), meanLatency) })
 	}
 	return last

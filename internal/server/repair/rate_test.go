@@ -88,9 +88,22 @@ func TestRateFollowsTheLatencyOfAppends(t *testing.T) {
 	}
 }
 
+func TestBaselineAcrossAnEpochChangeIsDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &modelChain{baseLatency: time.Millisecond, capacityRate: 1e9, totals: appendTotals{epoch: 2}}
+		p := newPacer(platform.System{}, c.sampleAppends)
+		for previousEpoch, expected := range []time.Duration{0, 0, time.Millisecond} {
+			p.measureBaseline(uint64(previousEpoch))
+			if actual := p.controller.baseline; actual != expected {
+				t.Errorf("baseline in epoch 2 after epoch %d = %v, expected %v", previousEpoch, actual, expected)
+			}
+		}
+	})
+}
+
 func TestTotalsOfDifferentProcessesGiveNoLatency(t *testing.T) {
 	earlier := appendTotals{headName: "a", incarnation: 1, count: 10, latencySum: time.Second}
-	for _, later := range []appendTotals{{}, {"b", 1, 20, 2 * time.Second}, {"a", 2, 20, 2 * time.Second}} {
+	for _, later := range []appendTotals{{}, {"b", 1, 0, 20, 2 * time.Second}, {"a", 2, 0, 20, 2 * time.Second}} {
 		if actual, isKnown := later.computeMeanLatencySince(earlier); isKnown {
 			t.Errorf("latency from %+v to %+v = %v, expected it to be unknown", earlier, later, actual)
 		}
