@@ -11,3 +11,28 @@
 - **Cost:** None.
 - **Failed attempts:** With background repair delayed by 15 s after a start, 9 of 10 seeds fail. With only the larger store cache, all do.
   Without the read-back of a retry's original, which R2 needs, 6 do.
+
+## Where the disks' time goes
+
+A prototype, which was not kept, charged each request of the simulated disks to its call stack. All three disks are busy throughout the 15 s.
+
+| Work, per disk | Segments of 16 KiB | Of 64 MiB |
+| --- | --- | --- |
+| Index files of closed segments, with their checks of the mount | 4.5 to 6.4 s | None |
+| The live log | 3.1 to 3.3 s | 3.1 s |
+| Clients' reads | 1.6 s | 5.3 to 6.2 s |
+| Background repair | 1.0 s on a new disk | Under 0.3 s |
+
+So repair is a small part. Each client drains its 300 operations through a small window, and each keyed append needs several requests in sequence that wait for these disks.
+The probe of P5 queues behind them in the same client.
+
+| Attempt | Latest append of 10 seeds, s |
+| --- | --- |
+| None, after parallel repair | 16 to 38 |
+| One index file per second while a hard disk takes appends, with at most 256 waiting | Worse. A restart then scans and trims those segments first |
+| The same with at most 16 waiting | 15 to 34. The limit was reached before the fault |
+| Segments of 2 MiB, as a floor for hard disks would give | 5 seeds fail, at 15.2 to 16.5 |
+| Segments of 64 MiB | 3 seeds fail, at 15.1 to 15.7. It passed before reads moved to every member |
+| That, with a pause three times as long after each read, or with no read beside a write | No better |
+
+None is in the product. What remains untried is in the client: a new prefix that passes the backlog of the others, and a window that grows while the chain is limited by latency.

@@ -29,7 +29,6 @@ var openBugs = []bug{
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
 	{id: "trial-10", script: "go_test_shows_open_bug", argument: "./test/rules TestRestoredSegmentUnderATruncatedPackIsRead", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
-	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},

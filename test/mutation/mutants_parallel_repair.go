@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{"R18", "Appends wait behind a long write of repair", testID{repairPackage, "TestOnlyAHardDiskWithoutAppendsGetsLongWrites"}, []edit{
 		{"server/repair/transfer.go", " && !queue.HasLiveWrites", ""},
 	}},
+	{"R14", "A server without archive disks refuses a pack with a declared loss", nameScript("TestR14ServerWithoutArchiveDisksCopiesAPackWithALostIndex"), []edit{
+		{"storage/restore/packreceive.go", "return nil, id.Length() <= headroomBytes/2", "return nil, id.Length() <= headroomBytes*0"},
+	}},
 	{"P5", "Repair fills a small log disk", nameScript("TestP5RepairLeavesASmallLogDiskToAppends"), []edit{
 		{"server/repair/plan.go", "return willEnd && ", "return false && willEnd && "},
 	}},

@@ -109,7 +109,8 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 		id := pack.ID{Log: log.id, Range: offer.Range}
 		obstacles, isAcceptable := p.Restorer.CheckPack(id)
 		_, isLocal := p.Inventory.FindPack(log.id, offer.Start)
-		isWorthwhile := isAcceptable && offer.End <= log.visibleLength && (isLocal || needed.Length()*packSpeedup >= offer.Length())
+		hasLoss := slices.ContainsFunc(p.listLostRanges(log.id.Number), offer.Overlaps)
+		isWorthwhile := isAcceptable && offer.End <= log.visibleLength && (isLocal || hasLoss || needed.Length()*packSpeedup >= offer.Length())
 		if !isLocal && !health.CanTakeArchived(offer.Length(), max(missingBytes, needed.Length())) {
 			// The restore of a damaged segment takes no lasting space.
 			gaps := needed.Subtract(p.Inventory.State(log.id).Indexed)

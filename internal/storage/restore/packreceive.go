@@ -35,6 +35,11 @@ type incomingPack struct {
 // restored. A pack replaces only whole extents, whose catalog rows must be known. It does no I/O.
 func (s *Service) CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool) {
 	hasSpace := len(s.config.Disks.ListArchive(id.Length())) > 0 || s.canKeepPacksOnLogDisks(id.Length())
+	// The intact blocks of a batch whose metadata is lost exist only in the pack's file, so a server without archive disks takes that too.
+	if !s.config.Disks.HasArchive() && slices.ContainsFunc(s.config.FindCommitted(id.Log).Lost, id.Overlaps) && s.config.Extents.IsUnindexed(id.Log, id.Range) {
+		headroomBytes, _ := s.config.Disks.MeasureLogSpace()
+		return nil, id.Length() <= headroomBytes/2
+	}
 	for view := range s.config.Extents.Iterate(id.Log, id.Range) {
 		if view.IsPack {
 			// A pack on a usable disk is repaired in place.
