@@ -18,7 +18,7 @@ import (
 const minMirrorPollInterval, maxMirrorPollInterval = 200 * time.Millisecond, 10 * time.Second
 
 // ErrMirrorIncomplete accompanies ErrDataLost if WaitUntilMirrored has found everything in the mirror
-// except ranges that were declared lost before they were mirrored.
+// except ranges that were lost together with their index before they were mirrored.
 var ErrMirrorIncomplete = errors.New("the mirror may lack blobs that the cluster can still read")
 
 // mirrorRequest asks a chain's tail for its confirmed position.
@@ -43,7 +43,7 @@ func (r *mirrorRequest) accept(body *buffer.Buffer) error {
 // WaitUntilMirrored returns once the off-site mirror holds everything that was acknowledged to any client
 // before the call, and its agent has read that back. It waits until the deadline of ctx, or else for
 // Config.Timeout. It fails with ErrInvalidArgument if the cluster has no mirror, and with ErrDataLost
-// if the cluster is behind its mirror. See also ErrMirrorIncomplete.
+// if the cluster is behind its mirror or loses data meanwhile. Of earlier losses it awaits only what is left. See also ErrMirrorIncomplete.
 func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 	o := c.startOperation(ctx)
 	m, err := c.ClusterMap(ctx)
@@ -76,14 +76,31 @@ func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 		}
 	}
 	err = o.runPerChain(0, len(requests), func(o *operation, chainID uint32) error { return o.waitForMirror(chainID, requests[chainID]) })
+	if err == nil {
+		err = o.checkNoNewLoss(m, requests)
+	}
 	if err != nil {
 		return err
 	}
 	// This comes last, since a caller may accept ErrMirrorIncomplete.
 	for chainID, request := range requests {
 		if omission := request.response.Omission; omission.TotalBytes > 0 {
-			return fmt.Errorf("%w: %w", protocol.Errorf(ErrDataLost, "%d bytes of chain %d were declared lost before they were mirrored, first range %v of the log of epoch %d",
+			return fmt.Errorf("%w: %w", protocol.Errorf(ErrDataLost, "%d bytes of chain %d were lost together with their index before they were mirrored, first range %v of the log of epoch %d",
 				omission.TotalBytes, chainID, omission.FirstRange, omission.FirstEpoch), ErrMirrorIncomplete)
+		}
+	}
+	return nil
+}
+
+// checkNoNewLoss fails if a range was declared lost since the map initial. The mirror counts that as held, although it may have had receipts.
+func (o *operation) checkNoNewLoss(initial *cluster.Map, requests []*mirrorRequest) error {
+	for chainID, request := range requests {
+		current, err := o.waitForMap(request.response.MapVersion)
+		if err != nil {
+			return err
+		}
+		if len(current.Chains[chainID].LostRanges) > len(initial.Chains[chainID].LostRanges) {
+			return protocol.Errorf(ErrDataLost, "a range of chain %d was declared lost during the wait, so some of the acknowledged data may be gone", chainID)
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ var operationNames = map[protocol.Type]string{
 	protocol.TypeStatus: "status", protocol.TypeRegistryStatus: "registry_status", protocol.TypeHistory: "epochs", protocol.TypeUsage: "usage",
 	protocol.TypeChangeMap: "change_map", protocol.TypeVerify: "verify", protocol.TypeLosses: "list_losses", protocol.TypeFreeze: "freeze", protocol.TypeWaive: "waive",
 	protocol.TypeCopies: "count_copies", protocol.TypeCompactRevocations: "compact_revocations", protocol.TypeRevocationList: "list_revocations",
-	protocol.TypeMirrorPosition: "mirror_position", protocol.TypeMirrorReport: "mirror_report",
+	protocol.TypeMirrorPosition: "mirror_position", protocol.TypeMirrorReport: "mirror_report", protocol.TypeMirrorPoll: "mirror_poll", protocol.TypeMirrorResult: "mirror_result",
 }
 
 // writeOperationNames refine "write". They equal those of HTTP.

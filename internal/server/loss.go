@@ -21,6 +21,11 @@ func (s *Server) listLosses(request protocol.LossRequest) (protocol.LossResponse
 	if view.Replica != nil {
 		watermark = view.Replica.Watermark()
 	}
+	if request.Cursor == (protocol.LogPosition{}) {
+		if err := s.finder.CheckLogEndsLost(view.History, s.listLostEpochs(view.History)); err != nil {
+			return protocol.LossResponse{}, err
+		}
+	}
 	return s.finder.ListLosses(view.History, watermark, request.Cursor)
 }
 
@@ -62,7 +67,7 @@ func (s *Server) checkDiskLossReported(history *cluster.History) error {
 	diskIDs = slices.DeleteFunc(diskIDs, func(id string) bool { return slices.Contains(chain.FindServer(name).LostDisks, id) })
 	for _, open := range seal.ListOpenSeals(history) {
 		epoch := history.Find(open.Epoch)
-		isUnreported := !open.IsFinal() && !chain.IsLogEndSettled(open, epoch) && !slices.Contains(open.EmptiedMembers, name)
+		isUnreported := !open.IsFinal() && chain.Gap.FindLog(open.Epoch) == nil && !chain.IsLogEndSettled(open, epoch) && !slices.Contains(open.EmptiedMembers, name)
 		if isUnreported && epoch.IsEmptied(name, diskIDs) && !epoch.HasProcess(name, s.incarnation) {
 			return protocol.Errorf(protocol.Unavailable, "%s has lost a log disk of epoch %d, whose seal does not have its report yet", name, open.Epoch)
 		}

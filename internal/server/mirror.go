@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/mirrorlag"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // observeChain returns false if the server is in no chain. It does not block.
@@ -48,8 +49,11 @@ func (s *Server) answerMirrorPosition(request protocol.MirrorPositionRequest) (p
 		ClusterID: s.config.ClusterID, Chain: now.Chain, Committed: now.Position(), MapVersion: s.topology.Snapshot().MapVersion(),
 		IsConfirmed: isConfirmed, HasProvisionalSeal: len(view.History.ProvisionalSeals()) > 0,
 	}
-	if request.Target != nil {
-		position.IsTargetMirrored, position.Omission = s.mirror.IsMirrored(now, *request.Target)
+	if target := request.Target; target != nil {
+		if view.History.IsFinal(target.Epoch) && view.History.FindSeal(target.Epoch.Number).Bytes < target.Bytes {
+			return position, protocol.Errorf(protocol.DataLost, "chain %d has lost the end of the log of epoch %d before it was mirrored", now.Chain, target.Epoch.Number)
+		}
+		position.IsTargetMirrored, position.Omission = s.mirror.IsMirrored(now, *target)
 	}
 	position.Mirror = s.measureMirror()
 	return position, nil
@@ -65,6 +69,14 @@ func (s *Server) recordMirrorReport(report protocol.MirrorReport) (struct{}, err
 	}
 	s.mirror.Record(now, report)
 	return struct{}{}, nil
+}
+
+func (s *Server) handleMirrorResult(_ *session, request *transport.Request) error {
+	err := s.mirrorRelay.Complete(request.Body.Bytes)
+	if err == nil {
+		request.Reply(nil, nil)
+	}
+	return err
 }
 
 // authorizeFetch limits a mirror agent to the mode that neither changes the server nor passes its other reads.

@@ -55,6 +55,8 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 
 		protocol.TypeMirrorPosition: {access.Discover, smallRequestBytes, true, answerJSONAsync(s.answerMirrorPosition)},
 		protocol.TypeMirrorReport:   {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.recordMirrorReport)},
+		protocol.TypeMirrorPoll:     {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.mirrorRelay.Poll)},
+		protocol.TypeMirrorResult:   {access.CopyLogs, transport.MaxBodyBytes, false, s.handleMirrorResult},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, handleJSON(s.handleHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},
@@ -70,8 +72,8 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeListPacks: {access.CopyLogs, smallRequestBytes, true, answerJSON(s.repairer.ListPacks)},
 		protocol.TypeFetchPack: {access.CopyLogs, smallRequestBytes, true, handleJSON(s.handlePackFetch)},
 
-		protocol.TypeReportDamage: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
-		protocol.TypeListRecords:  {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
+		protocol.TypeReportDamage: {access.CopyLogs, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
+		protocol.TypeListRecords:  {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
 		protocol.TypeListPackRows: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.store.ListPackRows)},
 
 		protocol.TypeListRetainedNames: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.store.ListRetainedNames)},

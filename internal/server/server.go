@@ -17,7 +17,7 @@
 //  1. epochWaiters.mutex; head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
 //  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex
-//  4. the locks of storage, transport, buffer, stats and mirrorlag, and repair's pacer.mutex
+//  4. the locks of storage, transport, buffer, stats, mirrorlag and mirrorrelay, and repair's pacer.mutex
 //
 // In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending
 // writes with epoch.Tracker.mutex held, so head.Write.Complete takes no lock above row 3.
@@ -42,6 +42,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/manager"
 	"github.com/rivenmoor/chainstore/internal/server/mirrorlag"
+	"github.com/rivenmoor/chainstore/internal/server/mirrorrelay"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/tail"
@@ -75,6 +76,8 @@ type Server struct {
 	usage     *accounting.Counter
 	mirror    mirrorlag.Tracker
 	transport *transport.Server
+	// mirrorRelay reads the mirror through its agent.
+	mirrorRelay *mirrorrelay.Relay
 	// epochWaiters has the held topology requests.
 	epochWaiters epochWaiters
 	routes       map[protocol.Type]route
@@ -118,13 +121,14 @@ func New(config Config) (*Server, error) {
 	if err := s.loadClusterMap(); err != nil {
 		return nil, fmt.Errorf("load the stored cluster map: %w", err)
 	}
+	s.mirrorRelay = mirrorrelay.New(s.tasks, s.topology, s.incarnation)
 	s.repairer = repair.New(repair.Config{
-		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs,
+		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs, ListFallbackSources: s.mirrorRelay.ListSources,
 		ReportStatus: s.Status, MemoryBytes: resources.ReadLimits().ScaleServerBytes(repair.DefaultMemoryBytes, 0),
 		Inventory: s.store, Reader: s.store, Writer: s.store, Restorer: s.store,
 		Salvager: s.store, LossRecords: s.store, Scrubber: s.store,
 	})
-	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: s.store, Topology: s.topology})
+	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: s.store, Topology: s.topology, Mirror: s.mirrorRelay})
 	s.waivers = &waiver.Tracker{Config: waiver.Config{Store: s.store, Epochs: s.epochs, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged}}
 	slotConfig := handover.Config{Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs, Finder: s.finder}
 	s.slots = handover.NewResolver(slotConfig)

@@ -33,9 +33,6 @@ var openBugs = []bug{
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 
-	// The mirror
-	{id: "mirror-1", script: "mirror_omits_intact_blobs_of_lost_range"},
-
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},

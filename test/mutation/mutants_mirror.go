@@ -10,7 +10,7 @@ var (
 	mirrorFetchTest    = testID{"internal/server", "TestMirrorAgentMayFetchOnlyRawBytesInTheBackground"}
 	mirrorRollbackTest = testID{"internal/mirror/agent", "TestPollDetectsARollback"}
 	mirrorOmissionTest = testID{"internal/mirror/agent", "TestCoverageNamesTheLostRangesThatTheMirrorLacks"}
-	mirrorLossWaitTest = testID{"test/cli", "TestMirrorWaitFailsOnlyForALostRangeThatTheMirrorLacks"}
+	mirrorLossWaitTest = testID{"test/rules", "TestWaitAndVerifyFailWhileTheMirrorMayLackReadableBlobs"}
 )
 
 // Mutants of the off-site mirror.
@@ -51,8 +51,8 @@ var _ = registerMutants([]mutant{
 	{"R20", "A report hides a lost range that the mirror lacks", mirrorOmissionTest, []edit{
 		{"mirror/agent/chain.go", ", Omission: c.describeOmission()}", "}"},
 	}},
-	{"R20", "A lost range that the mirror holds counts as omitted", mirrorOmissionTest, []edit{
-		{"mirror/agent/chain.go", "log.excused.Subtract(log.covered)", "log.excused"},
+	{"R20", "A lost range that the mirror holds is salvaged too", mirrorOmissionTest, []edit{
+		{"mirror/agent/salvage.go", "unsettled.Intersect(log.covered.Union(log.salvaged))", "unsettled.Intersect(log.salvaged)"},
 	}},
 	{"R20", "A wait succeeds although the mirror lacks a lost range", mirrorLossWaitTest, []edit{
 		{"../client/mirror.go", "omission.TotalBytes > 0 {", "false {"},
@@ -92,7 +92,7 @@ var _ = registerMutants([]mutant{
 		{"mirror/agent/packs.go", "isCovered = log.readBack.Contains(key.Range)", "isCovered = true"},
 	}},
 	{"R23", "A reader lists packs before chunks", mirrorReplaceTest, []edit{
-		{"mirror/repository/fileread.go", "{layout.KindChunk, layout.KindPack}", "{layout.KindPack, layout.KindChunk}"},
+		{"mirror/repository/fileread.go", "layout.KindChunk, layout.KindPack}", "layout.KindPack, layout.KindChunk}"},
 	}},
 	{"R23", "A reader gives up after a missing object", mirrorReplaceTest, []edit{
 		{"mirror/repository/fileread.go", "case len(f.failures) > failureCount:", "case len(f.failures) > failureCount && false:"},

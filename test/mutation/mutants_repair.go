@@ -36,7 +36,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(requester, entry, start, block) })", "f.searchCopies(requester, entry, start, block)"},
 	}},
 	{"R14", "A log range is `data_lost` without all answers", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"server/lookup/finder.go", " && len(responses) == len(f.Topology.Snapshot().Peers)+1", ""},
+		{"server/lookup/gaps.go", "len(responses) == len(f.Topology.Snapshot().Peers)+1 && ", ""},
 	}},
 	{"R14", "A log range is `data_lost` although a disk is missing", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"server/lookup/gaps.go", "return !response.HasAllDisks })", "return false })"},

@@ -3,7 +3,7 @@ package main
 // Mutants of seals and epoch changes.
 var _ = registerMutants([]mutant{
 	{"R12", "A seal becomes final although no member was heard", nameScript("TestR12SealWithoutAnyHeardMemberNeedsAWaiver"), []edit{
-		{"format/cluster/map.go", "return seal.HasHeardMember(epoch) || ", "return true || "},
+		{"format/cluster/map.go", "return seal.HasHeardMember(epoch) && ", "return true && "},
 	}},
 	{"R12", "A member that lost its log disk shows where the log ends", nameScript("TestR12SealOfEmptiedMembersNeedsAWaiver"), []edit{
 		{"server/seal/seal.go", "delete(heard, name)", "_ = name"},

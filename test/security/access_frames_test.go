@@ -60,6 +60,10 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeRevocationList, classRevocations, empty, false},
 		{protocol.TypeMirrorPosition, classDiscover, empty, false},
 		{protocol.TypeMirrorReport, classMirror, empty, false},
+		{protocol.TypeMirrorPoll, classMirror, empty, false},
+		{protocol.TypeMirrorResult, classMirror, empty, false},
+		{protocol.TypeReportDamage, classMirror, empty, false},
+		{protocol.TypeListRecords, classMirror, empty, false},
 		{protocol.TypeListPacks, classMirror, empty, false},
 		{protocol.TypeFetchPack, classMirror, empty, false},
 		{protocol.TypeFetch, classMirror, encodeJSON(protocol.FetchRequest{Mode: protocol.FetchRaw}), false},
@@ -71,7 +75,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeConfirm, classMember, protocol.AppendEpoch(nil, epoch), false},
 		{protocol.TypeReplicate, classMember, protocol.AppendEpoch(nil, epoch), false},
 	}
-	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeReportDamage, protocol.TypeListRecords, protocol.TypeListPackRows, protocol.TypeListRetainedNames, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFrozen, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch} {
+	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeListPackRows, protocol.TypeListRetainedNames, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFrozen, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch} {
 		requests = append(requests, frameRequest{frameType, classMember, empty, false})
 	}
 	addListing := func(kind protocol.QueryKind, name string, isOutsideScope bool) {

@@ -22,9 +22,7 @@ func (m *Map) AddChain(servers []Server) *Chain {
 	m.ChainsVersion = m.Version
 	m.Chains = append(m.Chains, Chain{ID: uint32(len(m.Chains)), Weight: 1, SinceVersion: m.Version})
 	chain := &m.Chains[len(m.Chains)-1]
-	for _, server := range servers {
-		m.assignServer(chain, server)
-	}
+	m.AssignServers(chain, servers...)
 	return chain
 }
 
@@ -60,14 +58,17 @@ func (m *Map) ReplaceServer(name string, replacement Server) error {
 	if server := chain.FindServer(name); server.State != ServerLost {
 		server.State = ServerRetiring
 	}
-	m.assignServer(chain, replacement)
+	m.AssignServers(chain, replacement)
 	return nil
 }
 
-func (m *Map) assignServer(chain *Chain, server Server) {
-	server.State = ServerActive
-	chain.Servers = append(chain.Servers, server)
-	m.Spares = slices.DeleteFunc(m.Spares, func(spare Server) bool { return spare.Name == server.Name })
+// AssignServers adds servers to chain as active ones, and removes them from the spares.
+func (m *Map) AssignServers(chain *Chain, servers ...Server) {
+	for _, server := range servers {
+		server.State = ServerActive
+		chain.Servers = append(chain.Servers, server)
+		m.Spares = slices.DeleteFunc(m.Spares, func(spare Server) bool { return spare.Name == server.Name })
+	}
 }
 
 // SelectSpares returns the spares that could replace the server called name in

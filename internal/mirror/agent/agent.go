@@ -4,7 +4,7 @@
 // Each second, a round asks every chain for its committed position. One task per chain then stores the
 // projections and the map that the position depends on, and uploads the new batches as chunks. Another
 // uploads the chain's packs, and deletes the chunks that they cover. The servers get a report of what
-// has been read back, from which they compute the lag.
+// has been read back, from which they compute the lag. The agent also polls them for their reads of the mirror.
 package agent
 
 import (
@@ -14,11 +14,13 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/logreader"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -115,15 +117,17 @@ type session struct {
 	tasks      *platform.TaskGroup
 	servers    *serverPool
 	repository *repository.Repository
+	logs       *logreader.Reader
 	mirror     *cluster.Mirror
 	// isRepair makes the session own every chain, and upload only what the mirror lacks.
 	isRepair bool
 
-	chunkMemory, packUploads *quota
-	limiter                  *rateLimiter
+	chunkMemory, packUploads, taskMemory *quota
+	limiter                              *rateLimiter
 	// progress follows an upload, and publication the check of the store that lets it be reported.
 	progress, publication platform.Signal
 	mapLock               platform.Lock
+	isDiscovering         atomic.Bool
 
 	// mutex also guards the chains and their logs.
 	mutex      sync.Mutex
@@ -134,6 +138,8 @@ type session struct {
 	// storedMapVersion and storedLists have been read back.
 	storedMapVersion uint64
 	storedLists      map[string]bool
+	// polledAddresses have a task that runs runTaskPolls.
+	polledAddresses map[string]bool
 	// rollback, once set, stops all uploads: the mirror has committed data that the cluster lacks.
 	rollback error
 	// failure ends the session.
@@ -149,6 +155,7 @@ func newSession(config Config, servers *serverPool, m *cluster.Map) *session {
 	return &session{
 		Config: config, tasks: tasks, servers: servers, mirror: m.Mirror, clusterMap: m, progress: tasks.NewSignal(), publication: tasks.NewSignal(),
 		chunkMemory: newQuota(tasks, chunkMemoryBytes), packUploads: newQuota(tasks, maxPackUploads),
+		taskMemory: newQuota(tasks, taskMemoryBytes), polledAddresses: map[string]bool{},
 		limiter: &rateLimiter{tasks: tasks, bytesPerSecond: config.MaxBytesPerSecond},
 	}
 }
@@ -177,6 +184,7 @@ func (s *session) open(ctx context.Context) (err error) {
 	if s.repository, err = repository.OpenForUpload(ctx, s.Store, s.Keys, root, s.mirror.EnableID); err != nil {
 		return err
 	}
+	s.logs = logreader.New(logreader.Config{Context: s.tasks.Context(), Runtime: s.Runtime, Repository: s.repository, ReportDamage: s.rejectObject})
 	if err := s.loadMetadata(ctx); err != nil {
 		return err
 	}
@@ -260,6 +268,7 @@ func (s *session) run(ctx context.Context) error {
 			}
 		default:
 			s.setProblem(&s.problems, activityLoad, s.addChains(ctx))
+			s.startTaskPolls()
 			s.runRound(pollTimeout)
 		}
 		s.Runtime.NewSignal().Wait(ctx, min(max(roundInterval-s.Runtime.Now().Sub(start), 0), roundInterval))

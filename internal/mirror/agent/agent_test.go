@@ -24,7 +24,7 @@ const serverAddress = "a:1"
 func newMockSession(t *testing.T, handler servertest.Handler) *session {
 	config := Config{Runtime: platform.System{}, Logger: servertest.Logger}
 	servers, client := newServerPool(config), servertest.Connect(t, handler)
-	servers.clients[serverAddress] = [laneCount]*transport.Client{client, client, client}
+	servers.clients[serverAddress] = [laneCount]*transport.Client{laneControl: client, laneChunks: client, lanePacks: client}
 	s := newSession(config, servers, cluster.NewMap(servertest.ClusterID, [][]cluster.Server{{{Name: "a", Address: serverAddress}}}))
 	t.Cleanup(s.close)
 	return s

@@ -119,6 +119,6 @@ func (s *session) rejectPack(ctx context.Context, c *chain, key layout.Key, caus
 		s.reopenLogs(c)
 	})
 	s.progress.Notify()
-	recordKey := s.newKey(layout.Key{Kind: layout.KindDamaged, Chain: key.Chain, Log: key.Log, Range: key.Range, Number: key.Attempt})
+	recordKey := s.newKey(layout.Key{Kind: layout.KindDamaged, Chain: key.Chain, Log: key.Log, Range: key.Range, Number: key.Attempt, Ancestor: key.Ancestor})
 	return s.repository.WriteJSON(ctx, recordKey, layout.DamageRecord{Key: key.String(), Error: cause.Error()})
 }

@@ -85,8 +85,9 @@ type logState struct {
 	length  uint64
 	isFinal bool
 	lost    rangeset.Set
-	// excused is the part of lost that no pack on the servers can add to the mirror.
-	excused rangeset.Set
+	// excused is the part of lost of which the servers can add nothing more to the mirror. salvaged has all
+	// its records there. Of omitted, no server lists the records, although it may read some of their bytes.
+	excused, salvaged, omitted rangeset.Set
 
 	// covered is what counts as mirrored: packed, the valid chunks, and the unaffected batches of incomplete packs.
 	covered rangeset.Set
@@ -119,6 +120,10 @@ func (c *chain) findLog(id cluster.EpochID) *logState {
 // listGaps returns the committed ranges that are neither in held nor excused.
 func (l *logState) listGaps(held rangeset.Set) rangeset.Set {
 	return held.Gaps(rangeset.Range{End: l.length}).Subtract(l.excused)
+}
+
+func (l *logState) listOmitted() rangeset.Set {
+	return l.omitted.Subtract(l.covered).Subtract(l.salvaged)
 }
 
 func (l *logState) addCoverage(added rangeset.Set) {
@@ -180,11 +185,11 @@ func (c *chain) describeCoverage() *protocol.MirrorCoverage {
 	return coverage
 }
 
-// describeOmission returns what describeCoverage counts as held only because it is excused. c.ready must not be nil.
+// describeOmission returns what describeCoverage counts as held, although the mirror may lack readable blobs of it. c.ready must not be nil.
 func (c *chain) describeOmission() (omission protocol.MirrorOmission) {
 	for _, epoch := range c.lostEpochs {
 		log := c.findLog(c.ready.history.FindID(epoch))
-		omitted := log.excused.Subtract(log.covered)
+		omitted := log.listOmitted()
 		if omission.TotalBytes == 0 && len(omitted) > 0 {
 			omission.FirstEpoch, omission.FirstRange = epoch, omitted[0]
 		}
@@ -204,6 +209,9 @@ func (c *chain) pruneDamage() {
 			return c.hasProjection(damaged.key.Log) || c.polled.history.Contradicts(damaged.key.Log)
 		}
 		log := c.findLog(damaged.key.Log)
+		if damaged.key.Kind == layout.KindSalvaged {
+			return log.excused.Contains(damaged.key.Range) || c.polled.history.Contradicts(log.id)
+		}
 		needed := damaged.key.Range
 		if log.isFinal {
 			needed.End = min(needed.End, log.length)

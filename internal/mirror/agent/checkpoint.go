@@ -30,9 +30,13 @@ func (s *session) runCheckpoints() {
 		if err != nil || checkpoint.MapVersion == last.MapVersion && slices.Equal(checkpoint.FirstRound, last.FirstRound) {
 			continue
 		}
-		for err = errUnconfirmed; err != nil && s.checkUploadable() == nil; {
+		for err = errUnconfirmed; err != nil && !errors.Is(err, protocol.DataLost) && s.checkUploadable() == nil; {
 			s.tasks.Sleep(roundInterval)
 			_, _, err = s.confirmPositions(checkpoint.SecondRound)
+		}
+		if err != nil {
+			// A chain was restored meanwhile, and has lost its position.
+			continue
 		}
 		if err = s.storeCheckpoint(checkpoint); err == nil {
 			last = checkpoint

@@ -109,7 +109,20 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 	if err != nil {
 		return nil, err
 	}
+	salvaged, damagedSalvaged, err := s.readObjects(ctx, layout.KindSalvaged.ChainPrefix(c.id), func(key layout.Key) error {
+		s.chunkMemory.acquire(salvageMemoryBytes)
+		defer s.chunkMemory.release(salvageMemoryBytes)
+		_, err := s.repository.ReadSalvaged(ctx, key)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
 	listed := inventory{}
+	for _, key := range salvaged {
+		log := listed.findLog(key.Log)
+		log.salvaged = log.salvaged.Add(key.Range)
+	}
 	for _, key := range chunks {
 		listed.findLog(key.Log).addChunk(key, true)
 	}
@@ -123,7 +136,7 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 	}
 	s.withMutex(func() {
 		c.applyInventory(listed, earlierChunks)
-		c.damage = slices.Concat(damage, damagedChunks, damagedPacks)
+		c.damage = slices.Concat(damage, damagedChunks, damagedPacks, damagedSalvaged)
 		c.pruneDamage()
 		for _, damaged := range c.damage {
 			s.Logger.Warn("an object of the mirror does not count, and will be uploaded again", "error", damaged.err)
@@ -169,8 +182,8 @@ func (s *session) listPacks(ctx context.Context, c *chain) (packs []storedPack, 
 type inventory map[cluster.EpochID]*listedLog
 
 type listedLog struct {
-	covered, packed, incompletePacks, chunked rangeset.Set
-	chunks                                    []layout.Key
+	covered, packed, incompletePacks, chunked, salvaged rangeset.Set
+	chunks                                              []layout.Key
 	// packsWithChunks are the intact packs that overlap chunks.
 	packsWithChunks []repository.Entry
 }
@@ -183,7 +196,10 @@ func (i inventory) findLog(id cluster.EpochID) *listedLog {
 }
 
 func (l *listedLog) addChunk(key layout.Key, isValid bool) {
-	l.chunks, l.chunked = append(l.chunks, key), l.chunked.Add(key.Range)
+	// An earlier generation is never changed, so its chunks await no pack.
+	if key.Ancestor == 0 {
+		l.chunks, l.chunked = append(l.chunks, key), l.chunked.Add(key.Range)
+	}
 	if isValid {
 		l.covered = l.covered.Add(key.Range)
 	}
@@ -222,6 +238,7 @@ func (c *chain) applyInventory(listed inventory, earlierChunks map[layout.Key]bo
 		found := listed.findLog(id)
 		log.covered, log.packed = found.covered.Union(log.added), found.packed.Union(log.readBack)
 		log.skippedPacks, log.unreadPacks, log.excused = found.incompletePacks, found.packsWithChunks, nil
+		log.salvaged, log.omitted = found.salvaged, nil
 		newChunks := slices.DeleteFunc(log.chunks, func(key layout.Key) bool { return earlierChunks[key] || slices.Contains(found.chunks, key) })
 		log.chunks = append(found.chunks, newChunks...)
 	}

@@ -25,7 +25,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	}
 	lists := map[string]bool{}
 	for _, entry := range entries {
-		err := s.repository.CheckRevocationList(ctx, entry.Key)
+		_, err := s.repository.ReadRevocationList(ctx, entry.Key)
 		if err != nil && !repository.IsObjectFailure(err) {
 			return err
 		}

@@ -54,14 +54,15 @@ func (s *session) runPackUploads(c *chain) {
 		// A server that is being repaired lacks packs, so each pass starts with another.
 		addresses := s.listSources(c)
 		addresses = slices.Concat(addresses[pass%len(addresses):], addresses[:pass%len(addresses)])
-		var deletionErr error
+		var salvageErr, deletionErr error
 		for _, log := range logs {
 			addresses = s.startPackUploads(c, log, addresses, hasFailed)
-			s.excuseLostRanges(c, log)
+			salvageErr = cmp.Or(salvageErr, s.excuseLostRanges(c, log))
 			if !s.isRepair {
 				deletionErr = cmp.Or(deletionErr, s.deleteCoveredChunks(c, log))
 			}
 		}
+		s.setProblem(&c.problems, activitySalvage, salvageErr)
 		s.setProblem(&c.problems, activityDeletion, deletionErr)
 		s.withMutex(func() {
 			// The pack that failed is no longer needed, or no longer exists.
@@ -84,28 +85,6 @@ func (s *session) fetchPackList(address string, log *logState, ranges rangeset.S
 		packs = append(packs, location.Range)
 	}
 	return packs, err
-}
-
-// excuseLostRanges stops waiting for the ranges that were declared lost, unless a pack has their intact records and is not mirrored yet.
-func (s *session) excuseLostRanges(c *chain, log *logState) {
-	var unsettled rangeset.Set
-	s.withMutex(func() { unsettled = log.lost.Subtract(log.excused) })
-	if len(unsettled) == 0 {
-		return
-	}
-	var packs []rangeset.Range
-	hasAnswer := false
-	for _, address := range s.listSources(c) {
-		listed, err := s.fetchPackList(address, log, unsettled)
-		packs, hasAnswer = append(packs, listed...), hasAnswer || err == nil
-	}
-	s.withMutex(func() {
-		packs = slices.DeleteFunc(packs, func(r rangeset.Range) bool { return !log.acceptsPack(r) || log.packed.Contains(r) })
-		if hasAnswer {
-			log.excused = log.excused.Union(unsettled.Subtract(rangeset.Collect(packs)))
-		}
-	})
-	s.progress.Notify()
 }
 
 // startPackUploads starts an upload for each pack of log that the first of addresses lists and the mirror lacks.

@@ -64,6 +64,7 @@ func (s *session) pollChain(c *chain) error {
 	})
 	answer, address, err := s.servers.fetchPosition(ctx, s.getMap(), c.id, nil)
 	if err != nil {
+		s.discoverNewerMap()
 		return err
 	}
 	if err := s.refreshMap(address, answer.MapVersion); err != nil {
@@ -105,6 +106,27 @@ func (s *session) recordRollback(err error) {
 	}
 }
 
+// discoverNewerMap asks the endpoints and the spares, since a restore may have given a silent chain other servers.
+func (s *session) discoverNewerMap() {
+	if !s.isDiscovering.CompareAndSwap(false, true) {
+		return
+	}
+	s.tasks.Go(func() {
+		defer s.isDiscovering.Store(false)
+		if m, err := s.servers.discoverMap(s.tasks.Context()); err == nil && len(m.Chains) >= len(s.getMap().Chains) {
+			s.adoptMap(m)
+		}
+	})
+}
+
+func (s *session) adoptMap(m *cluster.Map) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if m.Version > s.clusterMap.Version {
+		s.clusterMap = m
+	}
+}
+
 // refreshMap fetches the map of a server if the session's is older than version.
 func (s *session) refreshMap(address string, version uint64) error {
 	known := s.getMap()
@@ -118,11 +140,7 @@ func (s *session) refreshMap(address string, version uint64) error {
 	if m == nil || m.Version < version || len(m.Chains) < len(known.Chains) {
 		return protocol.Errorf(protocol.Unavailable, "server %s has not supplied a successor of map version %d; the agent may need an upgrade", address, known.Version)
 	}
-	s.withMutex(func() {
-		if m.Version > s.clusterMap.Version {
-			s.clusterMap = m
-		}
-	})
+	s.adoptMap(m)
 	return nil
 }
 

@@ -17,6 +17,8 @@ const (
 	minReportInterval = 100 * time.Millisecond
 	// An outage is reported only after outageDelay, which an epoch change does not reach.
 	outageDelay = 10 * time.Second
+	// generationCheckInterval is how soon the agent of a site that was given up notices the restored one.
+	generationCheckInterval = 30 * time.Second
 )
 
 // activity is a kind of work that can fail. The first ones explain the failures of the later ones.
@@ -30,6 +32,7 @@ const (
 	activityChunks
 	activityFetch
 	activityPacks
+	activitySalvage
 	activityDeletion
 	activityCheckpoints
 	activityAudit
@@ -77,6 +80,7 @@ func (s *session) newReport(chainID uint32, problem error) protocol.MirrorReport
 // runPublications lets the coverage of the chains be reported, after each upload and at least once per round.
 // Uploads count only if they went to the mirror, and not into an emptied bucket or below an unmounted directory.
 func (s *session) runPublications() {
+	lastListingTime := s.Runtime.Now()
 	for ctx := s.tasks.Context(); ctx.Err() == nil; s.progress.Wait(ctx, roundInterval) {
 		chains := s.listOwnedChains()
 		coverages := make([]*protocol.MirrorCoverage, len(chains))
@@ -87,6 +91,9 @@ func (s *session) runPublications() {
 			}
 		})
 		err := s.repository.CheckGeneration(ctx)
+		if now := s.Runtime.Now(); err == nil && now.Sub(lastListingTime).Abs() >= generationCheckInterval {
+			lastListingTime, err = now, s.repository.CheckCurrent(ctx)
+		}
 		s.setProblem(&s.problems, activityStore, err)
 		s.withMutex(func() {
 			if repository.IsObjectFailure(err) || errors.Is(err, protocol.InvalidArgument) {

@@ -22,18 +22,22 @@ const (
 	controlTimeout = 2500 * time.Millisecond
 	// fetchTimeout is how long a server may send nothing before the next one is asked.
 	fetchTimeout = 5 * time.Second
-	// maxKnownEndpoints servers of the last map are asked for the next one, besides Config.Endpoints.
+	// maxKnownEndpoints servers of the last map, and as many spares, are asked for the next one, besides Config.Endpoints.
 	maxKnownEndpoints = 9
 )
 
 // lane separates the connections to one server, so that a pack delays no chunk, and a chunk no position.
 type lane int
 
+const resultLaneCount = 4
+
 const (
 	laneControl lane = iota
 	laneChunks
 	lanePacks
-	laneCount
+	// laneResults is the first of resultLaneCount, which let that many cores encrypt a restore.
+	laneResults
+	laneCount = laneResults + resultLaneCount
 )
 
 // serverPool holds the connections to the servers. It is safe for concurrent use.
@@ -106,6 +110,9 @@ func (p *serverPool) fetchMap(ctx context.Context, address string, knownVersion 
 	p.knownEndpoints = nil
 	for _, chain := range response.Map.Chains[:min(len(response.Map.Chains), maxKnownEndpoints/cluster.ReplicaCount)] {
 		p.knownEndpoints = append(p.knownEndpoints, listAddresses(&chain)...)
+	}
+	for _, spare := range response.Map.Spares[:min(len(response.Map.Spares), maxKnownEndpoints)] {
+		p.knownEndpoints = append(p.knownEndpoints, spare.Address)
 	}
 	return response.Map, nil
 }
@@ -185,6 +192,10 @@ func (p *serverPool) fetchPosition(ctx context.Context, m *cluster.Map, chainID 
 	mutex.Lock()
 	defer mutex.Unlock()
 	changed.WaitUntil(p.config.Runtime, &mutex, platform.NoTimeout, func() bool { return result.IsConfirmed || len(failures) == len(addresses) })
+	// A server whose seal is still provisional does not know that target is lost.
+	if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, protocol.DataLost) }); index >= 0 {
+		return result, "", failures[index]
+	}
 	if source == "" {
 		return result, "", selectFailure(failures)
 	}

@@ -37,6 +37,14 @@ type uploadFixture struct {
 	// uploads describes each object, in the order of the uploads.
 	uploads    []string
 	lastReport protocol.MirrorReport
+	// answers has the responses to the requests that answer does not know. The others are empty.
+	answers map[protocol.Type]any
+}
+
+func (f *uploadFixture) setAnswers(answers map[protocol.Type]any) {
+	f.recordMutex.Lock()
+	defer f.recordMutex.Unlock()
+	f.answers = answers
 }
 
 func (f *uploadFixture) Put(ctx context.Context, key string, content io.Reader) error {
@@ -71,7 +79,7 @@ func (f *uploadFixture) answer(request *transport.Request) {
 		f.lastReport = protocol.MirrorReport{}
 		request.ReplyJSON(struct{}{}, request.DecodeJSON(&f.lastReport))
 	default:
-		request.ReplyJSON(struct{}{}, nil)
+		request.ReplyJSON(f.answers[request.Type], nil)
 	}
 }
 

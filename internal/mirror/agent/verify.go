@@ -19,8 +19,9 @@ type ChainResult struct {
 	// MissingBytes of them were in no valid object. That includes the agent's lag. UnrepairedBytes still are.
 	MissingBytes    uint64 `json:"missing_bytes"`
 	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
-	// LostBytes were declared lost and are in no valid batch of the mirror, although some of their records may be intact.
-	LostBytes uint64 `json:"lost_bytes"`
+	// LostBytes were declared lost and are in no valid batch of the mirror. It has their intact records, except for OmittedBytes.
+	LostBytes    uint64 `json:"lost_bytes"`
+	OmittedBytes uint64 `json:"omitted_bytes"`
 	// DamagedObjects describes the damaged objects that no other one had replaced.
 	DamagedObjects []string `json:"damaged_objects,omitempty"`
 }
@@ -66,15 +67,32 @@ func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Du
 		s.withMutex(func() {
 			for index, c := range chains {
 				_, results[index].UnrepairedBytes, results[index].LostBytes = s.countBytes(c, targets[index])
-				awaitsPack := slices.ContainsFunc(c.unfinished, func(log *logState) bool { return len(log.lost.Subtract(log.excused)) > 0 })
-				if results[index].UnrepairedBytes > 0 || c.ready == nil || awaitsPack {
+				awaitsSalvage := slices.ContainsFunc(c.unfinished, func(log *logState) bool { return len(log.lost.Subtract(log.excused)) > 0 })
+				if results[index].UnrepairedBytes > 0 || c.ready == nil || awaitsSalvage {
 					isComplete = false
 					err = cmp.Or(err, s.findVerifyFailure(c, timeout))
 				}
 			}
 		})
 	}
+	s.withMutex(func() {
+		for index, c := range chains {
+			if err == nil {
+				err = c.checkOmission(&results[index])
+			}
+		}
+	})
 	return results, err
+}
+
+// checkOmission fails if the mirror may lack blobs that the cluster can read. It needs the mutex.
+func (c *chain) checkOmission(result *ChainResult) error {
+	omission := c.describeOmission()
+	if result.OmittedBytes = omission.TotalBytes; omission.TotalBytes == 0 {
+		return nil
+	}
+	return protocol.Errorf(protocol.DataLost, "%d bytes of chain %d were declared lost together with their index, so the mirror may lack blobs that the cluster can still read; first range %v of the log of epoch %d",
+		omission.TotalBytes, c.id, omission.FirstRange, omission.FirstEpoch)
 }
 
 func (s *session) inspectChain(ctx context.Context, c *chain, readsPacks bool, result *ChainResult) (err error) {

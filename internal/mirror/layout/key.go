@@ -5,6 +5,7 @@ package layout
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,7 +17,7 @@ import (
 const (
 	// FormatVersion is that of every object of a generation.
 	FormatVersion = 1
-	// MaxChunkBytes bounds the log range of a chunk.
+	// MaxChunkBytes bounds the log range of a chunk, and of a salvaged range.
 	MaxChunkBytes = 32 << 20
 )
 
@@ -55,6 +56,8 @@ const (
 	KindProjection  Kind = "projections"
 	KindChunk       Kind = "chunks"
 	KindPack        Kind = "packs"
+	// KindSalvaged holds damaged batches that were declared lost, for the sake of their intact records.
+	KindSalvaged Kind = "salvaged"
 	// These two record that the pack with the same log, range and attempt was read back. It has only
 	// valid blocks, or some that no server supplied.
 	KindVerified   Kind = "verified"
@@ -62,6 +65,11 @@ const (
 	// KindDamaged records that a pack has failed a later read. Any process may write one, so it has an attempt of its own.
 	KindDamaged Kind = "damaged"
 )
+
+// IsInherited reports whether a generation includes the objects of kind k that its ancestors have.
+func (k Kind) IsInherited() bool {
+	return slices.Contains([]Kind{KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged}, k)
+}
 
 // Key names an object within its Root. The fields that its Kind does not use are zero.
 type Key struct {
@@ -76,6 +84,8 @@ type Key struct {
 	Range rangeset.Range
 	// Attempt is random, so that no upload overwrites another.
 	Attempt uint64
+	// Ancestor is zero, or the earlier generation that has the object. It is no part of String.
+	Ancestor uint32
 }
 
 // LocateRecord returns the key of the KindVerified or KindIncomplete record of the pack k.
@@ -135,7 +145,7 @@ func ParseKey(text string) (key Key, isValid bool) {
 		key.Number, isValid = values[0], true
 	case KindRevocations:
 		key.Name, isValid = fields[1], strings.Trim(fields[1], "0123456789abcdef") == ""
-	case KindProjection, KindChunk, KindPack, KindVerified, KindIncomplete, KindDamaged:
+	case KindProjection, KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged:
 		key.Chain, key.Log = uint32(values[0]), cluster.EpochID{Number: values[1], Checksum: values[2]}
 		isValid = key.Chain < cluster.MaxChainCount && key.Log.Number > 0
 		if key.Kind == KindVerified || key.Kind == KindIncomplete || key.Kind == KindDamaged {
@@ -144,7 +154,7 @@ func ParseKey(text string) (key Key, isValid bool) {
 		if key.Kind != KindProjection {
 			key.Range = rangeset.Range{Start: values[3], End: values[4]}
 			isValid = isValid && !key.Range.IsEmpty() && (key.Range.Start|key.Range.End)%batch.Alignment == 0 &&
-				(key.Kind != KindChunk || key.Range.Length() <= MaxChunkBytes)
+				(key.Kind != KindChunk && key.Kind != KindSalvaged || key.Range.Length() <= MaxChunkBytes)
 		}
 	}
 	if !isValid || key.String() != text {

@@ -14,7 +14,14 @@ type Generation struct {
 	// Every object is encrypted to these two public keys, whichever private key its writer has.
 	AgentRecipient  string `json:"agent_recipient"`
 	EscrowRecipient string `json:"escrow_recipient"`
+	// Ancestors are the generations from which a site was restored, the parent first. Their logs belong to this one too.
+	Ancestors []uint32 `json:"ancestors,omitempty"`
+	// LogLimits end the logs that had no final seal at those restores, whatever an earlier agent has added since.
+	LogLimits []LogLimit `json:"log_limits,omitempty"`
 }
+
+// LogLimit is the length at which a restore has ended a log.
+type LogLimit = protocol.ChainPosition
 
 // PackRecord is the content of a KindVerified or KindIncomplete object.
 type PackRecord struct {

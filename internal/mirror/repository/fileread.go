@@ -131,8 +131,8 @@ type fileReader struct {
 type piece struct {
 	record.Entry
 	object Entry
-	// packPosition is that of the payload, if object is a pack.
-	packPosition uint64
+	// position is that of the payload in the content of a pack, or in the log bytes of another object.
+	position uint64
 	// isUnindexed marks a part of a run whose index is lost. It has no checksum, so its blocks must be valid.
 	isUnindexed bool
 	// isLost is true if the cluster has declared the record lost, and may have written its range again.
@@ -275,9 +275,9 @@ func (f *fileReader) findPieces() (pieces []piece, err error) {
 	}
 }
 
-// listObjects returns the packs and then the chunks of log. It lists the chunks first, because one is deleted only after its pack exists.
+// listObjects returns the packs, the chunks and then the salvaged ranges of log. It lists the chunks before the packs, because one is deleted only after its pack exists.
 func (f *fileReader) listObjects(log cluster.EpochID) (objects []Entry, err error) {
-	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindPack} {
+	for _, kind := range []layout.Kind{layout.KindSalvaged, layout.KindChunk, layout.KindPack} {
 		entries, err := f.repository.ListAll(f.ctx, kind.LogPrefix(f.name.Chain, log))
 		if err != nil {
 			return nil, err

@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// This file finds and reads the records of a file in one chunk or pack.
+// This file finds and reads the records of a file in one chunk, salvaged range or pack.
 
 func (f *fileReader) searchObject(object Entry) (pieces []piece, err error) {
 	fileName := f.name.String()
@@ -23,25 +23,44 @@ func (f *fileReader) searchObject(object Entry) (pieces []piece, err error) {
 	if f.clusterMap != nil && int(f.name.Chain) < len(f.clusterMap.Chains) {
 		lost = f.clusterMap.Chains[f.name.Chain].ListLostRanges(object.Log.Number)
 	}
-	addEntry := func(entry record.Entry, packPosition uint64, isUnindexed bool) {
+	addEntry := func(entry record.Entry, position uint64, isUnindexed bool) {
 		if entry.Name == fileName && (entry.Kind == record.KindAppend || entry.Kind == record.KindWrite) && entry.Range().Overlaps(f.unread) {
-			pieces = append(pieces, piece{entry, object, packPosition, isUnindexed, slices.ContainsFunc(lost, entry.Location.Batch.Overlaps)})
+			pieces = append(pieces, piece{entry, object, position, isUnindexed, slices.ContainsFunc(lost, entry.Location.Batch.Overlaps)})
 		}
 	}
-	if object.Kind == layout.KindChunk {
+	switch object.Kind {
+	case layout.KindChunk:
 		err = f.repository.ReadChunk(f.ctx, object.Key, func(b *batch.Batch) {
 			for _, entry := range b.Entries {
-				addEntry(entry, 0, false)
+				addEntry(entry, entry.Location.Position-object.Range.Start, false)
 			}
 		})
-	} else {
+	case layout.KindSalvaged:
+		err = f.searchSalvaged(object, addEntry)
+	default:
 		err = f.searchPack(object, addEntry)
 	}
 	return pieces, err
 }
 
+// searchSalvaged visits each run of valid blocks of each record, as a record of its own.
+func (f *fileReader) searchSalvaged(object Entry, visit func(entry record.Entry, position uint64, isUnindexed bool)) error {
+	salvaged, err := f.repository.ReadSalvaged(f.ctx, object.Key)
+	if err != nil {
+		return err
+	}
+	for _, entry := range salvaged.Entries {
+		for _, valid := range listValidBlocks(&entry, salvaged.Bytes, object.Range.Start) {
+			part := entry
+			part.Offset, part.Length = entry.Offset+valid.Start, valid.Length()
+			visit(part, entry.Location.Position-object.Range.Start+valid.Start, false)
+		}
+	}
+	return nil
+}
+
 // searchPack visits the records of the runs of the file that overlap the unread range.
-func (f *fileReader) searchPack(object Entry, visit func(entry record.Entry, packPosition uint64, isUnindexed bool)) error {
+func (f *fileReader) searchPack(object Entry, visit func(entry record.Entry, position uint64, isUnindexed bool)) error {
 	reader, _, err := f.repository.OpenPack(f.ctx, object)
 	if err != nil {
 		return err
@@ -117,13 +136,12 @@ func (f *fileReader) openObject(object Entry) (func(piece) ([]byte, error), erro
 		reader, _, err := f.repository.OpenPack(f.ctx, object)
 		return func(p piece) ([]byte, error) {
 			if !p.isUnindexed {
-				return f.readChecked(reader, object, p.packPosition, p.Length, p.Checksum)
+				return f.readChecked(reader, object, p.position, p.Length, p.Checksum)
 			}
 			payload := make([]byte, p.Length)
-			return payload, reader.ReadContent(payload, p.packPosition)
+			return payload, reader.ReadContent(payload, p.position)
 		}, err
 	}
-	batches := make([]byte, 0, object.Range.Length())
-	err := f.repository.ReadChunk(f.ctx, object.Key, func(b *batch.Batch) { batches = append(batches, b.Bytes...) })
-	return func(p piece) ([]byte, error) { return batches[p.Location.Position-object.Range.Start:][:p.Length], nil }, err
+	batches, err := f.repository.ReadLogBytes(f.ctx, object.Key)
+	return func(p piece) ([]byte, error) { return batches[p.position:][:p.Length], nil }, err
 }

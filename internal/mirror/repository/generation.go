@@ -3,7 +3,6 @@ package repository
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -109,7 +108,7 @@ func (r *Repository) loadGeneration(ctx context.Context, key layout.Key) error {
 	if agentErr != nil || escrowErr != nil || generation.Root != r.Root {
 		return r.NewDamageError(key, errors.New("it describes another generation, or lacks a public key"))
 	}
-	r.generationKey, r.recipients = key, []age.Recipient{agent, escrow}
+	r.generation, r.generationKey, r.recipients = generation, key, []age.Recipient{agent, escrow}
 	return nil
 }
 
@@ -142,25 +141,34 @@ func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys,
 	if err != nil {
 		return err
 	}
-	key := layout.Key{Kind: layout.KindGeneration, Number: 1}
+	sequence := uint64(1)
 	for _, entry := range entries {
-		key.Number = max(key.Number, entry.Number+1)
+		sequence = max(sequence, entry.Number+1)
 	}
 	// With other keys, the agent would take every earlier object for damaged. Only damaged records are replaced unread.
 	if len(entries) > 0 {
-		if _, err := Open(ctx, store, keys, root); err != nil && !IsObjectFailure(err) {
+		previous, err := Open(ctx, store, keys, root)
+		if err == nil {
+			r.generation = previous.generation
+		} else if !IsObjectFailure(err) {
 			return err
 		}
 	}
-	content, _ := json.Marshal(layout.Generation{
-		Format: layout.FormatVersion, Root: root, AgentRecipient: keys[0].Recipient().String(), EscrowRecipient: escrow[0].Recipient().String(),
-	}) // It has only plain fields.
-	for index := range uint64(generationCopyCount) {
-		key.Attempt = enableID + index
-		if err := r.Write(ctx, key, content); err != nil {
-			return err
-		}
+	r.generation.Format, r.generation.Root = layout.FormatVersion, root
+	r.generation.AgentRecipient, r.generation.EscrowRecipient = keys[0].Recipient().String(), escrow[0].Recipient().String()
+	if err := r.writeGenerationRecords(ctx, sequence, enableID); err != nil {
+		return err
 	}
 	r.identities = escrow[:1].listIdentities()
-	return r.compareContent(ctx, key, content)
+	return r.CheckGeneration(ctx)
+}
+
+func (r *Repository) writeGenerationRecords(ctx context.Context, sequence, enableID uint64) error {
+	for index := range uint64(generationCopyCount) {
+		r.generationKey = layout.Key{Kind: layout.KindGeneration, Number: sequence, Attempt: enableID + index}
+		if err := r.WriteJSON(ctx, r.generationKey, r.generation); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -47,10 +47,11 @@ func (r *Repository) ReadLatestMap(ctx context.Context) (*cluster.Map, error) {
 	return nil, nil
 }
 
-// CheckRevocationList reads the list that key names.
-func (r *Repository) CheckRevocationList(ctx context.Context, key layout.Key) error {
-	return r.Read(ctx, key, func(content []byte) error {
-		_, err := cluster.DecodeRevocationList(key.Name, content)
+// ReadRevocationList returns the list that key names.
+func (r *Repository) ReadRevocationList(ctx context.Context, key layout.Key) (list *cluster.RevocationList, err error) {
+	err = r.Read(ctx, key, func(content []byte) (err error) {
+		list, err = cluster.DecodeRevocationList(key.Name, content)
 		return err
 	})
+	return list, err
 }

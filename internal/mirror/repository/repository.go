@@ -34,7 +34,8 @@ type Repository struct {
 	store      objectstore.Store
 	identities []age.Identity
 	recipients []age.Recipient
-	// generationKey is the record from which recipients is taken.
+	// generation is the record from which recipients is taken.
+	generation    layout.Generation
 	generationKey layout.Key
 }
 
@@ -76,7 +77,9 @@ func IsObjectFailure(err error) bool {
 	return errors.Is(err, protocol.NotFound) || errors.Is(err, protocol.ChecksumMismatch)
 }
 
-func (r *Repository) locate(key layout.Key) string { return r.Root.Prefix() + key.String() }
+func (r *Repository) locate(key layout.Key) string {
+	return r.formatPrefix(key.Ancestor) + key.String()
+}
 
 // NewDamageError returns a DamageError for the object key.
 func (r *Repository) NewDamageError(key layout.Key, cause error) error {
@@ -85,12 +88,18 @@ func (r *Repository) NewDamageError(key layout.Key, cause error) error {
 
 // List calls visit for each object below directory, which is a prefix from package layout. It skips foreign keys.
 func (r *Repository) List(ctx context.Context, directory string, visit func(Entry)) error {
-	prefix := r.Root.Prefix()
-	return r.store.List(ctx, prefix+directory, func(object objectstore.Object) {
-		if key, isValid := layout.ParseKey(strings.TrimPrefix(object.Key, prefix)); isValid {
-			visit(Entry{key, object.SizeBytes})
+	for _, ancestor := range r.listGenerations(directory) {
+		prefix := r.formatPrefix(ancestor)
+		if err := r.store.List(ctx, prefix+directory, func(object objectstore.Object) {
+			if key, isValid := layout.ParseKey(strings.TrimPrefix(object.Key, prefix)); isValid {
+				key.Ancestor = ancestor
+				visit(Entry{key, object.SizeBytes})
+			}
+		}); err != nil {
+			return err
 		}
-	})
+	}
+	return nil
 }
 
 // ListAll returns the objects that List visits.
@@ -99,10 +108,10 @@ func (r *Repository) ListAll(ctx context.Context, directory string) (entries []E
 	return entries, err
 }
 
-// Delete removes a chunk or a checkpoint. It panics for any other kind.
+// Delete removes a chunk or a checkpoint. It panics for any other kind, and for an inherited object.
 func (r *Repository) Delete(ctx context.Context, key layout.Key) error {
-	if key.Kind != layout.KindChunk && key.Kind != layout.KindCheckpoint {
-		panic(fmt.Sprintf("repository: delete %v, which is neither a chunk nor a checkpoint", key))
+	if key.Kind != layout.KindChunk && key.Kind != layout.KindCheckpoint || key.Ancestor != 0 {
+		panic(fmt.Sprintf("repository: delete %v, which is neither a chunk nor a checkpoint of this generation", key))
 	}
 	return r.store.Delete(ctx, r.locate(key))
 }

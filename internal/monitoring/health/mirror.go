@@ -64,7 +64,7 @@ func preferTrue(a, b bool) int {
 func CheckRollback(mirrors []ChainMirror) error {
 	for _, mirror := range mirrors {
 		if mirror.IsClusterBehind {
-			return protocol.Errorf(protocol.DataLost, "the cluster is behind its mirror: %s", mirror.Problem)
+			return protocol.Errorf(protocol.DataLost, "the cluster is behind its mirror: %s; stop all writers, and see 'chainstore mirror restore --help'", mirror.Problem)
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ func TestMirrorProblems(t *testing.T) {
 		{protocol.MirrorStatus{Lag: &protocol.MirrorLag{UnmirroredBytes: 2e9, Seconds: 600}}, "the mirror of chain 0, 1 lags by 10 min, or 2.0 GB", nil},
 		{protocol.MirrorStatus{MirrorHealth: protocol.MirrorHealth{Problem: "store is\nfull"}}, "the mirror of chain 0, 1 has a problem: store is full", nil},
 		{protocol.MirrorStatus{MirrorHealth: protocol.MirrorHealth{Problem: "damage", DamagedObjects: 1}}, "the mirror of chain 0, 1 has a problem: damage", protocol.Unavailable},
-		{protocol.MirrorStatus{MirrorHealth: protocol.MirrorHealth{Problem: "epoch 3", IsClusterBehind: true}}, "the cluster is behind its mirror: epoch 3", protocol.DataLost},
+		{protocol.MirrorStatus{MirrorHealth: protocol.MirrorHealth{Problem: "epoch 3", IsClusterBehind: true}}, "the cluster is behind its mirror: epoch 3; stop all writers, and see 'chainstore mirror restore --help'", protocol.DataLost},
 	} {
 		// Server b has restarted, and has no report yet.
 		status := client.Status{

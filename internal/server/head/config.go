@@ -48,6 +48,7 @@ type Epochs interface {
 
 // Finder finds earlier records and compares their payloads. See lookup.Finder.
 type Finder interface {
+	FindGap() *cluster.Gap
 	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error

@@ -138,7 +138,7 @@ func (h *Head) findRequest(w *Write, search lookup.Search) (*record.Entry, error
 // findOriginalWrite returns the visible record of an earlier attempt of a write,
 // nil if its range is reserved and unwritten, or the reason to refuse it.
 func (h *Head) findOriginalWrite(w *Write) (*record.Entry, error) {
-	file, err := lookup.ResolveFile(w.view, w.Name)
+	file, err := lookup.ResolveFile(w.view, h.Finder.FindGap(), w.Name)
 	if err != nil {
 		return nil, err
 	}

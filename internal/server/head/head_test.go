@@ -37,6 +37,8 @@ type fakeFinder struct {
 	findError, compareError error
 }
 
+func (f *fakeFinder) FindGap() *cluster.Gap { return nil }
+
 func (f *fakeFinder) Find(_ *epoch.View, search lookup.Search) ([]record.Entry, error) {
 	return f.entries[search.Kind], f.findError
 }

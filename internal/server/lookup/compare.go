@@ -37,7 +37,7 @@ func (e *lostBlockError) Unwrap() error { return e.cause }
 
 // FindBlob returns the record whose range in the file called name is exactly blob, or NotFound.
 func (f *Finder) FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error) {
-	file, err := ResolveFile(view, name)
+	file, err := ResolveFile(view, f.FindGap(), name)
 	if errors.Is(err, protocol.InvalidArgument) {
 		// To a client, InvalidArgument means that this server does not know its request.
 		err = protocol.Errorf(protocol.NotFound, "%s", protocol.AsError(err).Message)

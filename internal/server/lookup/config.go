@@ -19,6 +19,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Store    Store
 	Topology Topology
+	// Mirror may be nil.
+	Mirror Mirror
 }
 
 // Store is the local index and the payloads.

@@ -3,6 +3,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -122,6 +123,7 @@ func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return !search.coversEpoch(seal.Epoch) })
 	var responses []protocol.LookupResponse
 	local, localError := f.Answer(search.Requester, view.History, request)
+	provisional = f.omitUnrelatedGapSeals(view.History, request, &local, provisional)
 	unreported := f.listUnreportedGaps(view.History, local.Gaps)
 	var losses []*protocol.Error
 	// page is complete, but has unreadable entries.
@@ -158,15 +160,17 @@ func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 	case diskqueue.IsRefusal(localError):
 		return Result{}, fmt.Errorf("%w: %w", protocol.Errorf(protocol.Unavailable, "the local index did not answer in time, and no peer did instead"), localError)
 	case len(provisional) > 0:
-		return Result{}, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q report", provisional[0].Epoch, provisional[0].PendingMembers)
+		return Result{}, f.explainProvisionalSeals(view.History, request, &search, provisional, responses)
 	}
-	return Result{}, f.explainMissingProof(view.Projection.Chain, &search, losses, responses)
+	return Result{}, f.explainMissingProof(view.History, request, &search, losses, responses)
 }
 
 // explainMissingProof returns the error of a search that neither responses nor losses, the reports of a lost run, have decided.
-func (f *Finder) explainMissingProof(chainID uint32, search *Search, losses []*protocol.Error, responses []protocol.LookupResponse) error {
+func (f *Finder) explainMissingProof(history *cluster.History, request protocol.LookupRequest, search *Search, losses []*protocol.Error, responses []protocol.LookupResponse) error {
+	chainID := history.Latest().Chain
 	if f.isRunLost(losses, responses) {
-		return protocol.Errorf(protocol.DataLost, "%s on every server of chain %d that has it", losses[0].Message, chainID)
+		failure := protocol.Errorf(protocol.DataLost, "%s on every server of chain %d that has it", losses[0].Message, chainID)
+		return cmp.Or[error](f.checkMirrorLacks(history, f.listUnheldRanges(history, request), false), failure)
 	}
 	// Every server has confirmed a waived loss, so this answer needs no other.
 	hasOnlyWaivedGaps := func(response protocol.LookupResponse) bool {
@@ -174,12 +178,11 @@ func (f *Finder) explainMissingProof(chainID uint32, search *Search, losses []*p
 	}
 	if index := slices.IndexFunc(responses, hasOnlyWaivedGaps); index >= 0 && len(losses) == 0 && concernsBytes(search.Kind) {
 		gap := responses[index].Gaps[0]
-		failure := protocol.Errorf(protocol.DataLost, "chain %d has lost %v, which may have had some of the requested bytes", chainID, cluster.UnidentifiedLoss{Epoch: gap.Epoch, Range: gap.Ranges[0]})
-		failure.HasUnidentifiedLoss = true
-		return failure
+		return newUnidentifiedLossError("chain %d has lost %v, which may have had some of the requested bytes", chainID, cluster.UnidentifiedLoss{Epoch: gap.Epoch, Range: gap.Ranges[0]})
 	}
-	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 && !hasAwaitedHeader(responses) {
-		return protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", chainID, lost.Ranges[0], lost.Epoch)
+	if lost := listCommonGaps(responses); len(lost) > 0 && f.hasHeardEveryServer(responses) {
+		failure := protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", chainID, lost[0].Ranges[0], lost[0].Epoch)
+		return cmp.Or[error](f.checkMirrorLacks(history, lost, true), failure)
 	}
 	return protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
 }
@@ -267,11 +270,14 @@ func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.Hist
 
 // ResolveFile parses a file name and checks that its epoch is in view's history,
 // because nothing can be proven about any other file. After a rollback of the
-// registry, only a server outside view's epoch may know the file's epoch.
-func ResolveFile(view *epoch.View, name string) (record.FileName, error) {
+// registry, only a server outside view's epoch may know the file's epoch. gap is the chain's, or nil.
+func ResolveFile(view *epoch.View, gap *cluster.Gap, name string) (record.FileName, error) {
 	file, err := protocol.ParseFileName(name)
 	if err == nil && (file.Chain != view.Projection.Chain || !view.History.Contains(file.Epoch)) {
 		code, scope := protocol.InvalidArgument, "of this cluster"
+		if file.Chain == view.Projection.Chain && gap != nil && gap.HasUnknownEpochs {
+			return file, newUnidentifiedLossError("file %q names epoch %v, which the mirror lacked when chain %d was restored", name, file.Epoch, file.Chain)
+		}
 		if file.Chain == view.Projection.Chain && len(view.Projection.Members) < cluster.ReplicaCount {
 			code, scope = protocol.Unavailable, "on its current members; an absent server may know it"
 		}

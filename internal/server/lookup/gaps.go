@@ -48,7 +48,7 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 // listLostEnds includes those of the cluster map, because a proposer of 2f5e6884 does not put them into the projection.
 func (f *Finder) listLostEnds(history *cluster.History) []cluster.Waiver {
 	var seals []cluster.Seal
-	chain := cmp.Or(f.Topology.Snapshot().Chain, &noChain)
+	chain := f.findChain()
 	for _, number := range chain.WaivedEpochs {
 		if history.IsFinal(history.FindID(number)) {
 			seals = append(seals, cluster.Seal{Epoch: number, Length: history.FindSeal(number).Bytes})
@@ -64,6 +64,8 @@ func (f *Finder) listLostEnds(history *cluster.History) []cluster.Waiver {
 }
 
 var noChain cluster.Chain
+
+func (f *Finder) findChain() *cluster.Chain { return cmp.Or(f.Topology.Snapshot().Chain, &noChain) }
 
 // mayHaveRecord reports whether the log of epochNumber may have a record that request asks for. The appends and
 // the reservations of a file are in the log of its epoch, so a later log has only writes to a reservation.
@@ -150,21 +152,24 @@ func (f *Finder) hasUnconfirmedGap(history *cluster.History, gaps []protocol.Log
 	})
 }
 
-// findCommonGap returns log ranges without a waiver that every response lacks, if all of them
-// come from servers whose disks are accounted for.
-func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
-	if len(responses) == 0 || slices.ContainsFunc(responses, func(response protocol.LookupResponse) bool { return !response.HasAllDisks }) {
+// hasHeardEveryServer reports whether responses come from all servers, with their disks accounted for and no ambiguous batch in doubt.
+func (f *Finder) hasHeardEveryServer(responses []protocol.LookupResponse) bool {
+	return len(responses) == len(f.Topology.Snapshot().Peers)+1 && !hasAwaitedHeader(responses) &&
+		!slices.ContainsFunc(responses, func(response protocol.LookupResponse) bool { return !response.HasAllDisks })
+}
+
+// listCommonGaps returns the log ranges without a waiver that every response lacks.
+func listCommonGaps(responses []protocol.LookupResponse) (gaps []protocol.LogRanges) {
+	if len(responses) == 0 {
 		return nil
 	}
 	for _, common := range responses[0].Gaps {
 		for _, response := range responses {
 			common.Ranges = common.Ranges.Intersect(findLogRanges(response.Gaps, common.Epoch)).Subtract(findLogRanges(response.Waived, common.Epoch))
 		}
-		if len(common.Ranges) > 0 {
-			return &common
-		}
+		gaps = addLogRanges(gaps, common.Epoch, common.Ranges)
 	}
-	return nil
+	return gaps
 }
 
 func searchLogRanges(logs []protocol.LogRanges, epochNumber uint64) (index int, isFound bool) {

@@ -26,6 +26,9 @@ func (f *Finder) ListLosses(history *cluster.History, watermark uint64, cursor p
 			cursor = protocol.LogPosition{Epoch: cursor.Epoch + 1}
 			continue
 		}
+		if err := f.checkMirrorLacks(history, []protocol.LogRanges{{Epoch: cursor.Epoch, Ranges: gaps[:1]}}, false); err != nil {
+			return protocol.LossResponse{}, err
+		}
 		entries, end, isKnown := f.Store.ListRecords(log, gaps[0])
 		if err := f.Store.CheckReadable(log, rangeset.Range{Start: gaps[0].Start, End: end}); err != nil {
 			return protocol.LossResponse{}, protocol.Errorf(protocol.Unavailable, "range %v of the log of epoch %d may be intact: %v", gaps[0], cursor.Epoch, err)

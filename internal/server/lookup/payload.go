@@ -105,7 +105,7 @@ func convertRefusal(err error) error {
 }
 
 // searchCopies fills block, which starts at payloadOffset, from any file of any server.
-// It returns DataLost only if every server has proven that it has no valid copy, and theirs cannot be merged.
+// It returns DataLost only if every server and the mirror have proven that they have no valid copy, and theirs cannot be merged.
 func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, block []byte) error {
 	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
 	target := storage.LocatePayload(&entry.Location, damaged)
@@ -138,10 +138,23 @@ func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry
 		}
 		isProven = isProven && err == nil
 	}
+	var mirrorErr error
+	if f.hasMirror() {
+		var body *buffer.Buffer
+		body, mirrorErr = f.Mirror.FetchCopies(target)
+		defer body.Release()
+		if mirrorErr == nil && takeValidCopy(body.Bytes) {
+			f.Logger.Debug("block read from the mirror", "epoch", target.Log.Number, "batch", entry.Location.Batch)
+			return nil
+		}
+	}
 	// Repair merges such copies, so the block is not lost.
 	if merged := batch.MergeBlock(damagedCopies, len(block), entry.BlockChecksum(payloadOffset/record.BlockBytes)); merged != nil {
 		copy(block, merged)
 		return nil
+	}
+	if isProven && mirrorErr != nil {
+		return newSilentMirrorError(mirrorErr)
 	}
 	if isProven {
 		cause := protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", damaged, entry.Offset, entry.Name)

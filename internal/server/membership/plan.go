@@ -378,6 +378,12 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 		}
 	}
 	for _, provisional := range state.History.ProvisionalSeals() {
+		if log := state.Chain.Gap.FindLog(provisional.Epoch); log != nil {
+			if len(plan.Members) >= 2 && (log.Length > provisional.Length || !state.Chain.IsGapOpen(log.Epoch)) {
+				return fmt.Sprintf("the gap of epoch %d is restored or waived", log.Epoch)
+			}
+			continue
+		}
 		accounted := slices.DeleteFunc(slices.Clone(provisional.PendingMembers), func(name string) bool {
 			heartbeat, _ := m.FindHeartbeat(name)
 			needsWaiver := slices.Contains(provisional.EmptiedMembers, name) && !slices.Contains(state.Chain.WaivedEpochs, provisional.Epoch)

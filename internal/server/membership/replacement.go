@@ -111,6 +111,9 @@ func (m *Monitor) isReplaced(name string, chain *cluster.Chain, history *cluster
 // epoch whose seal now waits for it. It can then report, or be declared lost.
 func planRecall(current *cluster.Map, chain *cluster.Chain, history *cluster.History) *cluster.Map {
 	for _, seal := range history.ProvisionalSeals() {
+		if chain.Gap.FindLog(seal.Epoch) != nil {
+			continue
+		}
 		sealed := history.Find(seal.Epoch)
 		for _, member := range sealed.Members {
 			if chain.FindServer(member.Name) != nil || chain.HasDeparted(member.Name, sealed) || !slices.Contains(seal.PendingMembers, member.Name) {

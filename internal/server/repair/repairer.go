@@ -48,6 +48,8 @@ type Repairer struct {
 	// checkpoint and packWaitStart belong to Run. The latter is when it last lacked nothing, or received a pack.
 	checkpoint    salvageCheckpoint
 	packWaitStart time.Time
+	// peerDeficits belongs to Run too.
+	peerDeficits map[string]peerDeficit
 }
 
 // Deficit is what a server lacks of the visible logs, apart from the declared losses that it has salvaged.
@@ -189,7 +191,7 @@ func (r *Repairer) repairDeficit() (hasProgress bool) {
 		return logs
 	}
 	hasProgress, err := r.runPass(r.pacer, nil, listMissing)
-	if fallbacks := r.listFallbackSources(); !hasProgress && len(fallbacks) > 0 {
+	if fallbacks := r.listFallbackSources(); !hasProgress && len(fallbacks) > 0 && r.isDownloader() {
 		hasProgress, err = r.runPass(r.pacer, fallbacks, listMissing)
 	}
 	if err != nil {

@@ -55,6 +55,8 @@ type salvageInput struct {
 	// reports has the peers that answered, of peerCount.
 	reports   map[string]peerReport
 	peerCount int
+	// fallbackHoldings is restricted to declared. It is empty unless a SalvageSource has answered.
+	fallbackHoldings protocol.MirrorHoldings
 }
 
 // peerReport is restricted to salvageInput.unheld.
@@ -158,6 +160,11 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 			peers = append(peers, peer)
 		}
 	}
+	fallback := r.findSalvageSource()
+	if fallback != nil && len(input.declared) > 0 {
+		holdings, _ := fallback.ReportHoldings(log) // No proof rests on it.
+		input.fallbackHoldings = protocol.MirrorHoldings{Held: holdings.Held.Intersect(input.declared), Damaged: holdings.Damaged.Intersect(input.declared)}
+	}
 	previous := r.findSalvageResult(log)
 	retryDelay := maximumRetryDelay
 	if reflect.DeepEqual(previous.input, input) {
@@ -167,6 +174,9 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 		retryDelay = min(2*previous.retryDelay, maximumSalvageDelay)
 	}
 	a := &salvageAttempt{Repairer: r, salvageInput: input, log: log, peers: peers, failedPeers: map[string]bool{}}
+	if len(input.fallbackHoldings.Held)+len(input.fallbackHoldings.Damaged) > 0 {
+		a.fallback = fallback
+	}
 	// A copy that has turned up is missing from now on.
 	interim := *previous
 	interim.salvaged = r.ListSalvaged(log).Subtract(a.listOffered().Subtract(input.local.Damaged))
@@ -205,6 +215,8 @@ type salvageAttempt struct {
 	salvageInput
 	log   cluster.EpochID
 	peers []*topology.Peer
+	// fallback is nil unless it has a part of declared.
+	fallback SalvageSource
 	// failedPeers may have bytes that they did not supply.
 	failedPeers map[string]bool
 	// hasFailedPack is true if a pack could not be repaired or unpacked.
@@ -212,6 +224,16 @@ type salvageAttempt struct {
 	// err holds the local failures.
 	err error
 }
+
+// addFallback returns sources and then the fallback.
+func (a *salvageAttempt) addFallback(sources []Source) []Source {
+	if a.fallback == nil {
+		return sources
+	}
+	return append(sources, a.fallback)
+}
+
+func (a *salvageAttempt) listSources() []Source { return a.addFallback(a.newPeerSources(a.peers)) }
 
 func (a *salvageAttempt) listOffered() (offered rangeset.Set) {
 	for _, report := range a.reports {
@@ -255,18 +277,18 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	if err := a.resolveAmbiguousBatches(); err != nil {
 		a.Logger.Warn("indexing the batches after an invalid header failed", "epoch", a.log.Number, "error", err)
 	}
-	var held, partial rangeset.Set
+	held, partial := a.fallbackHoldings.Held, a.fallbackHoldings.Damaged
 	for _, report := range a.reports {
 		held, partial = held.Union(report.Held), partial.Union(report.Damaged)
 	}
 	// A pack is copied as a file, because its runs stay readable beside a batch that it cannot reproduce.
 	if offered := held.Union(partial).Intersect(a.declared); len(a.listGaps(offered)) > 0 {
-		_, a.err = a.runPass(a.pacer, nil, func() []missingLog { return []missingLog{a.newMissingLog(view, a.log, a.listGaps(offered))} })
+		_, a.err = a.runPass(a.pacer, a.addFallback(nil), func() []missingLog { return []missingLog{a.newMissingLog(view, a.log, a.listGaps(offered))} })
 	}
 	mode := fillMode{class: diskqueue.Repair, pacer: a.pacer, readsPacks: true, onFetchError: a.recordFetchError}
-	a.err = errors.Join(a.err, a.restoreRanges(a.log, a.declared, a.newPeerSources(a.peers), mode))
+	a.err = errors.Join(a.err, a.restoreRanges(a.log, a.declared, a.listSources(), mode))
 	for _, gap := range a.listGaps(partial.Subtract(held)) {
-		a.err = errors.Join(a.err, a.Salvager.SalvageGap(a.log, gap, a.newFetch(a.log, a.newPeerSources(a.peers), mode), a.fetchRecords))
+		a.err = errors.Join(a.err, a.Salvager.SalvageGap(a.log, gap, a.newFetch(a.log, a.listSources(), mode), a.fetchRecords))
 	}
 	a.unpackPacks(a.listExamined(result.examined), mode)
 	a.repairDeclaredPacks()
@@ -283,7 +305,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 func (a *salvageAttempt) unpackPacks(examined rangeset.Set, mode fillMode) {
 	for _, location := range a.Inventory.ListPacks(a.log, examined).Packs {
 		id := pack.ID{Log: a.log, Range: location.Range}
-		if err := a.Salvager.UnpackDamaged(id, examined, a.newFetch(a.log, a.newPeerSources(a.peers), mode), a.fetchRecords); err != nil {
+		if err := a.Salvager.UnpackDamaged(id, examined, a.newFetch(a.log, a.listSources(), mode), a.fetchRecords); err != nil {
 			a.Logger.Warn("replacing a damaged pack with a segment failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
 			a.hasFailedPack = true
 		}
@@ -328,6 +350,13 @@ func (a *salvageAttempt) fetchRecords(r rangeset.Range) protocol.RecordList {
 		} else if list.IsKnown {
 			return list
 		}
+	}
+	if a.fallback != nil {
+		list, err := a.fallback.ListRecords(protocol.LogRange{Log: a.log, Range: r})
+		if err == nil {
+			return list
+		}
+		a.failedPeers[a.fallback.Name()] = true
 	}
 	return protocol.RecordList{}
 }

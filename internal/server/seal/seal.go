@@ -19,11 +19,16 @@ func ListOpenSeals(history *cluster.History) []cluster.Seal {
 	}
 	initial := cluster.Seal{Epoch: base.Epoch}
 	if base.IsWritable() { // A one-member epoch has no log.
-		for _, member := range base.Members {
-			initial.PendingMembers = append(initial.PendingMembers, member.Name)
-		}
+		initial.PendingMembers = listMemberNames(base)
 	}
 	return append(history.ProvisionalSeals(), initial)
+}
+
+func listMemberNames(epoch *cluster.Projection) (names []string) {
+	for _, member := range epoch.Members {
+		names = append(names, member.Name)
+	}
+	return names
 }
 
 // IsFenced reports whether base can no longer commit or confirm once the servers
@@ -34,7 +39,8 @@ func IsFenced(base *cluster.Projection, chain *cluster.Chain, sealedNames []stri
 	if base == nil || !base.IsWritable() && memberCount >= 2 {
 		return memberCount >= 2
 	}
-	return slices.ContainsFunc(base.Members, func(member cluster.Member) bool {
+	// A restore needs the declaration that the members are powered off.
+	return chain.Gap.FindLog(base.Epoch) != nil || slices.ContainsFunc(base.Members, func(member cluster.Member) bool {
 		return slices.Contains(sealedNames, member.Name) || chain.IsLost(member.Name)
 	})
 }
@@ -98,6 +104,10 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 	for index, seal := range ListOpenSeals(history) {
 		var held, corrupt, ambiguous rangeset.Set
 		hasWitness, mark := false, seal.Mark
+		if log := chain.Gap.FindLog(seal.Epoch); log != nil {
+			// Its members are gone, and its lost end will cover what they had marked.
+			seal, mark = cluster.Seal{Epoch: seal.Epoch, Length: max(seal.Length, log.Length)}, 0
+		}
 		heard := map[string]rangeset.Set{}
 		epoch := history.Find(seal.Epoch)
 		for _, report := range reports {
@@ -131,6 +141,10 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
 				seal.Length = extension.End
 			}
+		}
+		// The mirror does not know where the log ends. Even one without a log stands for the epochs that it may lack.
+		if chain.IsGapOpen(seal.Epoch) {
+			seal = cluster.Seal{Epoch: seal.Epoch, Length: seal.Length, PendingMembers: listMemberNames(epoch)}
 		}
 		// A server that is heard or lost does not report again.
 		seal.Mark = 0

@@ -34,6 +34,7 @@ type Epochs interface {
 
 // Finder finds records and reads their verified payloads. See lookup.Finder.
 type Finder interface {
+	FindGap() *cluster.Gap
 	FindCurrent(view *epoch.View, search lookup.Search) (lookup.Result, error)
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error)

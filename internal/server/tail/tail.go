@@ -92,7 +92,7 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		request.ExpectResponse(int(read.Length))
 	}
 	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
-		file, err := lookup.ResolveFile(view, read.Name)
+		file, err := lookup.ResolveFile(view, t.Finder.FindGap(), read.Name)
 		if err != nil {
 			return err
 		}
@@ -190,7 +190,7 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1, AcceptsUnidentifiedLoss: list.AcceptsUnidentifiedLoss}
 		if list.Query.Kind == protocol.QueryChunks {
-			file, err := lookup.ResolveFile(view, list.Query.Name)
+			file, err := lookup.ResolveFile(view, t.Finder.FindGap(), list.Query.Name)
 			if err != nil {
 				return err
 			}
@@ -211,6 +211,9 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 		page, err := t.findPage(view, search, includesSystem)
 		if err != nil {
 			return err
+		}
+		if page.HasUnidentifiedLoss && !list.AcceptsUnidentifiedLoss && !list.Query.IsOccupancy && t.Finder.FindGap() != nil {
+			return protocol.Errorf(protocol.DataLost, "chain %d was restored from the mirror, so the listing may be incomplete, which this client cannot report: upgrade it", view.Projection.Chain)
 		}
 		if err := list.CheckStreamParts(page.Entries); err != nil {
 			return err

@@ -56,8 +56,8 @@ type MirroredLog struct {
 	HeldBytes   uint64 `json:"held_bytes"`
 }
 
-// MirrorOmission describes the ranges of one chain that were declared lost and are in no valid batch of the mirror.
-// The cluster may still read some of their blobs. It is zero if there is no such range.
+// MirrorOmission describes the ranges of one chain that were declared lost together with the index of a pack.
+// The mirror lacks their records, although the cluster may still read some of their blobs. It is zero if there is no such range.
 type MirrorOmission struct {
 	TotalBytes uint64 `json:"total_bytes"`
 	// FirstRange is in the log of FirstEpoch.
