@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing backed the archive up. `get -r` and rclone omit appended streams, a copy in another cluster has other receipts, and a cluster that
-was restored from copied directories called itself healthy. This stage uploads, verifies, waits and reads. Repair and restore come later.
+was restored from copied directories called itself healthy. This stage uploads, verifies, waits and reads. [Repair and restore](mirror-restore.md) came later.
 
 ## Decisions
 
@@ -76,7 +76,7 @@ A testing model that had not written the code found these on real processes, wit
 | After a chain's loss and its waiver, the final seal at 0 hid everything that only the mirror had | The error names `--beyond-seal`. The default keeps R20; refusing the waiver belongs to the restore |
 | A pack with a lost first block was unreadable, since age returns no `io.EOF` beyond the end, and was not uploaded once declared lost | Both are fixed, and the payloads of a run with a lost index are read by their blocks' checksums |
 | A server of the previous release committed the map without its `mirror` field, and `enable` succeeded | The command checks the servers' formats too |
-| Intact blobs of a segment's lost range are not mirrored | Waits now fail for such a range. Storing its blobs is [open](bugs/mirror-1.md) |
+| Intact blobs of a segment's lost range are not mirrored | Waits now fail for such a range. Its blobs are now [stored too](bugs/mirror-1.md) |
 
 The simulation had none of these: it has one store, one key pair and no declared range.
 

@@ -26,18 +26,25 @@ func (f *newServerFlags) addServers(env *environment, wait time.Duration, plan f
 		if err != nil {
 			return err
 		}
-		groups := make([][]cluster.Server, len(f.Servers))
-		for index, argument := range f.Servers {
-			if groups[index], err = f.resolveServers(env, session, clusterMap, argument); err != nil {
-				return err
-			}
+		servers, err := f.resolveArguments(env, session, clusterMap)
+		if err != nil {
+			return err
 		}
-		servers := selectNewServers(clusterMap, groups)
 		return f.applyChange(env, session, wait, admin.Change{
 			Plan:       func(snapshot admin.Snapshot) (*admin.Plan, error) { return plan(snapshot, servers) },
 			Candidates: servers,
 		})
 	})
+}
+
+func (f *newServerFlags) resolveArguments(env *environment, session *admin.Session, clusterMap *cluster.Map) (_ []cluster.Server, err error) {
+	groups := make([][]cluster.Server, len(f.Servers))
+	for index, argument := range f.Servers {
+		if groups[index], err = f.resolveServers(env, session, clusterMap, argument); err != nil {
+			return nil, err
+		}
+	}
+	return selectNewServers(clusterMap, groups), nil
 }
 
 // selectNewServers returns the servers of groups that are in no chain. If a group has none,

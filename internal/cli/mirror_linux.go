@@ -33,6 +33,7 @@ type mirrorOperatorCommands struct {
 	Run       mirrorRunCommand       `cmd:"" help:"Run the agent that uploads to the mirror."`
 	Verify    mirrorVerifyCommand    `cmd:"" help:"Compare the mirror with the cluster, and upload what is missing or damaged."`
 	Read      mirrorReadCommand      `cmd:"" help:"Print a range of a file from the mirror, without the cluster."`
+	Restore   mirrorRestoreCommand   `cmd:"" help:"Restore a chain or the whole site from the mirror."`
 }
 
 type mirrorCreateKeyCommand struct {
@@ -176,8 +177,10 @@ func (c *mirrorVerifyCommand) Run(env *environment) error {
 		case result.MissingBytes > 0:
 			outcome = "completed"
 		}
-		if result.LostBytes > 0 {
-			outcome += fmt.Sprintf(", except %s that were declared lost", humanize.Bytes(result.LostBytes))
+		if result.OmittedBytes > 0 {
+			outcome += fmt.Sprintf(", except %s that were lost with their index", humanize.Bytes(result.OmittedBytes))
+		} else if result.LostBytes > 0 {
+			outcome += fmt.Sprintf(", with what is left of %s that were declared lost", humanize.Bytes(result.LostBytes))
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", result.Chain, humanize.Bytes(result.CommittedBytes), humanize.Bytes(result.MissingBytes), len(result.DamagedObjects), outcome)
 		damage = append(damage, result.DamagedObjects...)

@@ -221,9 +221,12 @@ func (s *Session) WaitUntilComplete(ctx context.Context, plan *Plan, timeout tim
 	if plan.describePending == nil {
 		return nil
 	}
-	m, err := s.store.ClusterMap(ctx)
-	if err != nil {
-		return err
+	m := plan.registryMap
+	if m == nil {
+		var err error
+		if m, err = s.store.ClusterMap(ctx); err != nil {
+			return err
+		}
 	}
 	lastPending := ""
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {

@@ -36,6 +36,8 @@ type Plan struct {
 
 	// destroyedChains have no server that takes part in a rebuild.
 	destroyedChains []uint32
+	// registryMap, unless nil, is in the registry although the servers of an earlier map may never have it.
+	registryMap *cluster.Map
 	// watchedChains are the chains whose servers describePending examines. If it
 	// is empty, it examines every server.
 	watchedChains []uint32

@@ -65,6 +65,15 @@ func createKeySet(directory, clusterID string, tokenKey ed25519.PrivateKey, prev
 	return replaceFile(filepath.Join(directory, CAFileName), encodeBlock(certificateBlockType, certificate), publicFileMode)
 }
 
+// ReadAuthorityTime returns when the oldest authority that a credentials directory trusts was created, rounded up to a second.
+func ReadAuthorityTime(directory string) (time.Time, error) {
+	certificates, err := readCACertificates(filepath.Join(directory, CAFileName))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return certificates[0].NotAfter.Add(time.Second - authorityLifetime), nil
+}
+
 // readKeySet returns nil if directory has no CA certificate.
 func readKeySet(directory string) (*keySet, error) {
 	certificates, err := readCACertificates(filepath.Join(directory, CAFileName))

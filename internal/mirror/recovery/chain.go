@@ -1,0 +1,112 @@
+// Package recovery works out what a mirror can restore of a chain or a site. It changes nothing in a cluster.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/logreader"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// requestConcurrency is the number of logs or small objects that are in progress at once.
+const requestConcurrency = 8
+
+// Inspector examines one generation.
+type Inspector struct {
+	ctx        context.Context
+	runtime    platform.Runtime
+	repository *repository.Repository
+	logs       *logreader.Reader
+	warn       func(error)
+}
+
+// NewInspector returns an inspector that calls warn, possibly concurrently, for each damaged object that it meets.
+func NewInspector(ctx context.Context, runtime platform.Runtime, source *repository.Repository, warn func(error)) *Inspector {
+	reportDamage := func(_ layout.Key, err error) { warn(err) }
+	return &Inspector{ctx, runtime, source, logreader.New(logreader.Config{Context: ctx, Runtime: runtime, Repository: source, ReportDamage: reportDamage}), warn}
+}
+
+// runParallel returns the first error by index.
+func (i *Inspector) runParallel(count int, task func(index int) error) error {
+	failures := make([]error, count)
+	platform.RunParallel(i.runtime, count, requestConcurrency, func(index int) {
+		if failures[index] = i.ctx.Err(); failures[index] == nil {
+			failures[index] = task(index)
+		}
+	})
+	return cmp.Or(failures...)
+}
+
+// ChainContent is what the mirror has of the logs of one history.
+type ChainContent struct {
+	// OpenLogs have lost their end. Each has the length that a restore gives it.
+	OpenLogs []cluster.GapLog
+	// Missing has the ranges below the logs' lengths that are in no valid batch, and were not declared lost before.
+	Missing       []protocol.LogRanges
+	MirroredBytes uint64
+}
+
+// FindRecoveryPoint returns the position before which the mirror lacks nothing. It is zero without an open log or a missing range.
+func (c *ChainContent) FindRecoveryPoint() (point protocol.LogPosition) {
+	if len(c.OpenLogs) > 0 {
+		point = protocol.LogPosition{Epoch: c.OpenLogs[0].Epoch, Offset: c.OpenLogs[0].Length}
+	}
+	if len(c.Missing) > 0 && (point.Epoch == 0 || c.Missing[0].Epoch <= point.Epoch) {
+		point = protocol.LogPosition{Epoch: c.Missing[0].Epoch, Offset: c.Missing[0].Ranges[0].Start}
+	}
+	return point
+}
+
+// InspectChain reads every chunk of history's sealed logs and of those in openEpochs, and trusts the records of the packs.
+func (i *Inspector) InspectChain(chain *cluster.Chain, history *cluster.History, openEpochs []uint64) (ChainContent, error) {
+	holdings, err := i.verifyLogs(chain.ID, history, openEpochs)
+	return describeContent(chain, history, openEpochs, holdings), err
+}
+
+// verifyLogs returns the holdings of epoch n at index n-1.
+func (i *Inspector) verifyLogs(chainID uint32, history *cluster.History, openEpochs []uint64) ([]protocol.MirrorHoldings, error) {
+	holdings := make([]protocol.MirrorHoldings, history.Length())
+	return holdings, i.runParallel(len(holdings), func(index int) (err error) {
+		if epoch := uint64(index + 1); history.FindSeal(epoch).Bytes > 0 || slices.Contains(openEpochs, epoch) {
+			holdings[index], err = i.logs.VerifyHoldings(logreader.Log{Chain: chainID, ID: history.FindID(epoch)})
+		}
+		return err
+	})
+}
+
+func describeContent(chain *cluster.Chain, history *cluster.History, openEpochs []uint64, holdings []protocol.MirrorHoldings) (content ChainContent) {
+	for index, log := range holdings[:history.Length()] {
+		epoch := uint64(index + 1)
+		length := history.FindSeal(epoch).Bytes
+		if slices.Contains(openEpochs, epoch) {
+			if stored := log.Held.Union(log.Damaged); len(stored) > 0 {
+				length = max(length, stored[len(stored)-1].End)
+			}
+			content.OpenLogs = append(content.OpenLogs, cluster.GapLog{Epoch: epoch, Length: length})
+		}
+		missing := log.Held.Gaps(rangeset.Range{End: length})
+		content.MirroredBytes += length - missing.Length()
+		if missing = missing.Subtract(chain.ListLostRanges(epoch)); len(missing) > 0 {
+			content.Missing = append(content.Missing, protocol.LogRanges{Epoch: epoch, Ranges: missing})
+		}
+	}
+	return content
+}
+
+// ListOpenEpochs returns the epochs of history that have no final seal.
+func ListOpenEpochs(history *cluster.History) (epochs []uint64) {
+	for _, seal := range history.ProvisionalSeals() {
+		epochs = append(epochs, seal.Epoch)
+	}
+	if history.Length() > 0 {
+		epochs = append(epochs, history.Length())
+	}
+	return epochs
+}

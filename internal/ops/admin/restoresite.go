@@ -1,0 +1,189 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/recovery"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+	"github.com/rivenmoor/chainstore/internal/registry"
+)
+
+// Site describes the site into which a cluster is restored.
+type Site struct {
+	ClusterID string
+	// Servers are not running yet. One with the name of an old server takes its place.
+	Servers []cluster.Server
+	// AuthorityTime is when the oldest authority that the site trusts was created. It is zero without TLS.
+	AuthorityTime time.Time
+	// Generation is zero for the latest one that has data.
+	Generation uint32
+	// LastEpochs is as for recovery.Inspector.InspectSite.
+	LastEpochs map[uint32]cluster.EpochID
+}
+
+// RestoreSite starts the mirror's next generation, and fills an empty registry from it. As in a rebuild
+// the map comes last, so an interrupted call can be repeated. The result's Next is nil if the registry had a map.
+func RestoreSite(ctx context.Context, r Restore, target Site) (*Plan, error) {
+	if err := r.checkDeclaration(); err != nil {
+		return nil, err
+	}
+	// A dry run needs no registry, so that it can precede the new hardware.
+	if !r.IsDryRun {
+		if current, err := r.ReadMap(); err != nil || current != nil {
+			return describeUsedRegistry(current, err)
+		}
+	}
+	inspector, site, err := r.inspectSite(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	plan, oldServers := &Plan{Next: site.Map}, listUsableServers(site.Map)
+	snapshot, err := r.ProbeServers(ctx, site.Map, oldServers)
+	if err != nil {
+		return nil, err
+	}
+	plan.describeSite(site)
+	site.Map.Version += skippedVersionCount
+	for _, err := range []error{snapshot.checkAllStopped(oldServers), checkAuthorityIsNew(target.AuthorityTime, site.Histories), plan.assignServers(target.Servers)} {
+		if err != nil && !r.IsDryRun {
+			return nil, err
+		} else if err != nil {
+			plan.addEffect("the restore would be %v", err)
+		}
+	}
+	if r.IsDryRun {
+		return plan, nil
+	}
+	if err := inspector.CreateGeneration(site); err != nil {
+		return nil, err
+	}
+	plan.addEffect("the mirror continues in generation %d, which includes the data of the earlier one", site.Map.Mirror.Generation)
+	return plan, fillRegistry(ctx, Rebuild{Registry: r.Registry, Timeout: r.Timeout}, site)
+}
+
+func describeUsedRegistry(current *cluster.Map, err error) (*Plan, error) {
+	if err != nil {
+		return nil, err
+	}
+	if gap := current.Chains[0].Gap; gap == nil || !gap.HasUnknownEpochs {
+		return nil, refusef("the registry holds cluster map version %d, expected an empty one: use --chain for a cluster that still has its registry", current.Version)
+	}
+	return &Plan{Effects: []string{fmt.Sprintf("the registry holds the restored cluster map version %d; another restore needs an empty one", current.Version)}}, nil
+}
+
+func (r *Restore) inspectSite(ctx context.Context, target Site) (*recovery.Inspector, *recovery.Site, error) {
+	root := layout.Root{ClusterID: target.ClusterID, Generation: target.Generation}
+	if root.Generation == 0 {
+		latest, err := repository.FindLatestGeneration(ctx, r.Store, target.ClusterID)
+		if err != nil {
+			return nil, nil, err
+		}
+		root.Generation = max(latest, 1)
+	}
+	for ; ; root.Generation-- {
+		var inspector *recovery.Inspector
+		var site *recovery.Site
+		source, err := repository.Open(ctx, r.Store, r.Keys, root)
+		if err == nil {
+			inspector = recovery.NewInspector(ctx, r.Runtime, source, r.Warn)
+			site, err = inspector.InspectSite(target.LastEpochs)
+		}
+		isIncomplete := errors.Is(err, recovery.ErrNoMap) || repository.IsObjectFailure(err)
+		if !isIncomplete || target.Generation > 0 || root.Generation == 1 {
+			return inspector, site, err
+		}
+		// An interrupted restore leaves such a generation.
+		if hasLogData, listErr := repository.HasLogData(ctx, r.Store, root); hasLogData || listErr != nil {
+			return nil, nil, cmp.Or(listErr, err)
+		}
+		r.Warn(fmt.Errorf("%v has no data, and is skipped: %w", root, err))
+	}
+}
+
+// checkAuthorityIsNew refuses an authority that is older than an epoch, since the old servers may then have its certificates.
+func checkAuthorityIsNew(authorityTime time.Time, histories []*cluster.History) error {
+	for _, history := range histories {
+		if latest := history.Latest(); !authorityTime.IsZero() && authorityTime.Before(latest.Time) {
+			return refusef("the deployment trusts an authority from %s, before epoch %d of chain %d, so an old server could join the new site: "+
+				"run `chainstore admin rotate-authority` with `start --keep-tokens`, `switch` and `finish`, and restart the registry with its new files",
+				authorityTime.UTC().Format(time.RFC3339), latest.Epoch, latest.Chain)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) describeSite(site *recovery.Site) {
+	p.addEffect("the source is generation %d of the mirror, with cluster map version %d", site.Map.Mirror.Generation, site.Map.Version-1)
+	if site.Checkpoint != nil {
+		p.addEffect("the last checkpoint is from %s; everything that was acknowledged before it is restored, except for the lost ranges below", site.Checkpoint.Time.Format(time.RFC3339))
+	}
+	for _, omission := range site.Omissions {
+		p.addEffect("warning: %s; `chainstore mirror read` still returns the later blobs", omission)
+	}
+	for chainID, content := range site.Contents {
+		p.describeContent(uint32(chainID), content)
+	}
+}
+
+// assignServers makes servers the only ones of p.Next that are not lost.
+func (p *Plan) assignServers(servers []cluster.Server) error {
+	m := p.Next
+	unused := slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool { return m.FindChain(server.Name) != nil })
+	groups, _ := deployment.PlaceChains(unused, 0)
+	m.Spares = unused
+	for chainID := range m.Chains {
+		chain := &m.Chains[chainID]
+		chain.UsedPercent = 0
+		for index, old := range chain.Servers {
+			position := slices.IndexFunc(servers, func(server cluster.Server) bool { return server.Name == old.Name })
+			if chain.Servers[index].State = cluster.ServerLost; position >= 0 && old.State != cluster.ServerLost && old.State != cluster.ServerRetiring {
+				chain.Servers[index] = servers[position]
+			}
+		}
+		if len(chain.UsableServers()) == 0 && len(groups) > 0 {
+			m.AssignServers(chain, groups[0]...)
+			groups = groups[1:]
+		}
+	}
+	for chainID := range m.Chains {
+		chain := &m.Chains[chainID]
+		for len(chain.UsableServers()) < cluster.ReplicaCount && len(m.Spares) > 0 {
+			m.AssignServers(chain, append(m.SelectSpares(chain, ""), m.Spares...)[0])
+		}
+		members := chain.UsableServers()
+		if len(members) < minimumCopies {
+			return refusef("chain %d would have %d servers, expected %d: add hosts to the cluster file, and run `chainstore init`", chainID, len(members), cluster.ReplicaCount)
+		}
+		p.addEffect("chain %d continues on %s", chainID, strings.Join(listNames(members), ", "))
+		if domain := deployment.DescribeSharedDomain(members); domain != "" {
+			p.addEffect("warning: %s holds more than one copy of chain %d", domain, chainID)
+		}
+	}
+	if err := m.Validate(); err != nil {
+		return refusef("%w", err)
+	}
+	return nil
+}
+
+func fillRegistry(ctx context.Context, rebuild Rebuild, site *recovery.Site) error {
+	for chainID, history := range site.Histories {
+		if err := restoreChain(ctx, rebuild, uint32(chainID), listProjections(history)); err != nil {
+			return err
+		}
+	}
+	for index, list := range site.RevocationLists {
+		if err := appendEntry(rebuild, registry.RevocationStream(site.Map.RevocationLists[index]), registry.Entry{Number: 1, Value: list.Encode()}); err != nil {
+			return err
+		}
+	}
+	return appendEntry(rebuild, registry.MapStream, registry.Entry{Number: site.Map.Version, Value: site.Map.Encode()})
+}
