@@ -26,7 +26,7 @@ var mapFaults = []*fault{
 
 // changeMap commits edit as an operator would: through a client, until the latest map satisfies isDone.
 func (s *simulation) changeMap(edit func(next *cluster.Map), isDone func(current *cluster.Map) bool) {
-	for !isDone(s.registry.clusterMap) {
+	for !isDone(s.registry.clusterMap) && (s.mirror == nil || !s.mirror.isDisasterInProgress) {
 		next := s.registry.clusterMap.Next()
 		edit(next)
 		if err := pick(s.Scheduler, s.clients...).client.ChangeClusterMap(context.Background(), next); err != nil {

@@ -35,7 +35,8 @@ type mirrorContent struct {
 // checkUpload verifies an object before the store has it.
 func (s *simulation) checkUpload(key string, encrypted []byte) (content mirrorContent) {
 	var isValid bool
-	content.key, isValid = layout.ParseKey(strings.TrimPrefix(key, mirrorRoot.Prefix()))
+	rootPrefix := key[:len(mirrorRoot.Prefix())]
+	content.key, isValid = layout.ParseKey(strings.TrimPrefix(key, rootPrefix))
 	plain, err := decryptObject(encrypted)
 	_, exists := s.mirror.store.objects[key]
 	switch {
@@ -45,7 +46,7 @@ func (s *simulation) checkUpload(key string, encrypted []byte) (content mirrorCo
 	case exists:
 		err = errors.New("R21: the key was used before")
 	default:
-		content.batches, err = s.checkContent(content.key, plain)
+		content.batches, err = s.checkContent(rootPrefix, content.key, plain)
 	}
 	if err != nil {
 		s.failf("upload of %s: %w", key, err)
@@ -62,11 +63,16 @@ func decryptObject(encrypted []byte) ([]byte, error) {
 	return io.ReadAll(reader)
 }
 
-func (s *simulation) checkContent(key layout.Key, content []byte) (rangeset.Set, error) {
+func (s *simulation) checkContent(rootPrefix string, key layout.Key, content []byte) (rangeset.Set, error) {
 	switch key.Kind {
 	case layout.KindChunk, layout.KindPack:
 		return s.checkBatches(key, content)
 	case layout.KindProjection:
+		// A restore gives a first epoch to a chain that has none in the mirror. It names no process.
+		if projection, err := cluster.DecodeProjection(content); err == nil && projection.Head().Incarnation == 0 && rootPrefix != mirrorRoot.Prefix() {
+			s.counters["restore: chain without a mirrored epoch"]++
+			return nil, nil
+		}
 		if committed := s.registry.projections[key.Log]; committed == nil || !bytes.Equal(committed.Encoded(), content) {
 			return nil, errors.New("R20: the registry has not committed this projection")
 		}
@@ -82,7 +88,7 @@ func (s *simulation) checkContent(key layout.Key, content []byte) (rangeset.Set,
 			}
 		}
 	case layout.KindVerified:
-		stored := s.mirror.store.objects[mirrorRoot.Prefix()+key.LocatePack().String()]
+		stored := s.mirror.store.objects[rootPrefix+key.LocatePack().String()]
 		if !stored.isIntact || !stored.batches.Contains(key.Range) {
 			return nil, errors.New("R22: its pack is not intact")
 		}
@@ -162,7 +168,9 @@ func (s *simulation) measureCoverage() mirrorCoverage {
 func (s *simulation) checkPrefixes(last cluster.EpochID, findLength func(log cluster.EpochID) uint64) error {
 	coverage := s.measureCoverage()
 	for id := last; id.Number > 0; id = s.registry.projections[id].Parent {
-		if length := findLength(id); !coverage.projections[id] || !coverage.logs[id].Contains(rangeset.Range{End: length}) {
+		// Only a restore is followed by the declaration of a lost range.
+		lost := s.registry.clusterMap.Chains[s.registry.projections[id].Chain].ListLostRanges(id.Number)
+		if length := findLength(id); !coverage.projections[id] || !coverage.logs[id].Union(lost).Contains(rangeset.Range{End: length}) {
 			return fmt.Errorf("the intact objects lack the projection or a part of the first %d bytes of log %v; they hold %v", length, id, coverage.logs[id])
 		}
 	}
@@ -228,7 +236,7 @@ func (s *simulation) observeAgentWrite(conn *network.Conn, data []byte) {
 			if index := slices.IndexFunc(report.Coverage.Logs, func(listed protocol.MirroredLog) bool { return listed.Epoch == log.Number }); index >= 0 {
 				return report.Coverage.Logs[index].PrefixBytes
 			}
-			seal, _ := s.registry.findSeal(report.Chain, log.Number)
+			seal, _ := s.registry.findSealAt(s.registry.projections[report.Coverage.Epoch], log)
 			if !seal.IsFinal() || seal.Epoch == 0 {
 				s.failf("an agent reports log %v as complete, but it has no final seal", log)
 			}

@@ -168,6 +168,10 @@ func (s *simulation) checkNewPack(path string, p *decodedPack, content []byte) e
 // mayEndEarly reports whether a pack of log may end at end, although another server's continues.
 func (s *simulation) mayEndEarly(log cluster.EpochID, end uint64) bool {
 	chain := s.registry.projections[log].Chain
+	// A restore has other segments than the old servers had, and may lack any part of their logs.
+	if s.registry.clusterMap.Chains[chain].Gap != nil {
+		return true
+	}
 	// Two histories may end one log at different lengths.
 	for _, projection := range s.registry.projections {
 		if seal, isAncestor := s.registry.findSealAt(projection, log); s.registry.forkedChains[chain] && isAncestor && seal.Length == end {

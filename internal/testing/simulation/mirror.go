@@ -61,6 +61,11 @@ type mirrorState struct {
 	// snapshot is the store as a random wait found it, which began after the first snapshotOperationCount operations.
 	snapshot               *mirrorStore
 	snapshotOperationCount int
+	// The first waitedOperationCount operations, and the acknowledged frames of waitedFrames, preceded a successful wait.
+	waitedOperationCount int
+	waitedFrames         [][]frameSource
+	// isDisasterInProgress is true from the first destruction of a chain on. Agents then get the endpoints of the running machines.
+	isDisasterInProgress bool
 }
 
 // agentHost is a machine with at most one agent process.
@@ -148,6 +153,9 @@ func (s *simulation) newAgentConfig(a *agentHost) agent.Config {
 	}
 	for index := range maxMachineCount {
 		config.Endpoints = append(config.Endpoints, formatServerName(index)+serverPort)
+	}
+	if s.mirror.isDisasterInProgress {
+		config.Endpoints = s.listRemainingEndpoints()
 	}
 	return config
 }
@@ -266,9 +274,14 @@ func (s *simulation) damageObject(key string) {
 // waitForMirror returns the error of one wait. After a successful one, the mirror must have every earlier write.
 func (s *simulation) waitForMirror(c *clientHost) error {
 	earlier := slices.Clip(s.operations)
+	var earlierFrames [][]frameSource
+	for _, i := range s.streams.instruments {
+		earlierFrames = append(earlierFrames, slices.Clone(i.sources))
+	}
 	if err := c.client.WaitUntilMirrored(context.Background()); err != nil || s.mirror.hasInjectedDamage {
 		return err
 	}
+	s.mirror.waitedOperationCount, s.mirror.waitedFrames = len(earlier), earlierFrames
 	s.counters["mirror: wait returned"]++
 	if s.Now() < s.injection.end {
 		s.counters["mirror: wait returned during faults"]++

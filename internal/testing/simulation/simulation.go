@@ -120,6 +120,9 @@ func (s *simulation) runPhases() error {
 	if err := s.startStreams(); err != nil {
 		return err
 	}
+	if s.profile.disasterCount > 0 {
+		return s.runDisasters(stopWorkload)
+	}
 	s.injectFaults()
 	if err := s.checkRecovery(stopWorkload); err != nil {
 		return err

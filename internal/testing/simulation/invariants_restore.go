@@ -1,0 +1,174 @@
+package simulation
+
+// After a restore, whatever preceded a successful wait for the mirror must read exactly, and so must each receipt that the
+// mirror has below its chain's seals. No other receipt may read as other bytes or as unwritten, and no stream may be silently short.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+)
+
+// sampledOperationCount operations are examined before the waiver, when each lost receipt costs listings of the store.
+const sampledOperationCount = 60
+
+// restorePhase is when receipts are read.
+type restorePhase int
+
+const (
+	// phaseCopying has a short timeout, after which a read may be unavailable.
+	phaseCopying restorePhase = iota
+	phaseUnwaived
+	phaseWaived
+)
+
+func (s *simulation) countOmissions(effects []string) {
+	for _, effect := range effects {
+		if strings.Contains(effect, "which it got in a handover") {
+			s.counters["restore: log ended before an object of an unmirrored handover"]++
+		}
+	}
+}
+
+// listRestorableBatches returns, by log, the batches of the intact chunks, and of the intact packs that have their record.
+func (s *simulation) listRestorableBatches() map[cluster.EpochID]rangeset.Set {
+	hasRecord, batches := map[layout.Key]bool{}, map[cluster.EpochID]rangeset.Set{}
+	for _, object := range s.mirror.store.objects {
+		if object.isIntact && object.key.Kind == layout.KindVerified {
+			hasRecord[object.key.LocatePack()] = true
+		}
+	}
+	for _, object := range s.mirror.store.objects {
+		if object.isIntact && (object.key.Kind == layout.KindChunk || hasRecord[object.key]) {
+			batches[object.key.Log] = batches[object.key.Log].Union(object.batches)
+		}
+	}
+	return batches
+}
+
+// isRestorable reports whether batches have one with receipt, below a seal of the restored history.
+func (s *simulation) isRestorable(batches map[cluster.EpochID]rangeset.Set, receipt history.Descriptor) bool {
+	file, _ := record.ParseFileName(receipt.Name) // A server has issued it.
+	return slices.ContainsFunc(s.records.byReceipt[receiptKey{receipt.Name, receipt.Offset, receipt.Length, receipt.Checksum}], func(id batchID) bool {
+		// A redirect on another chain has the same receipt.
+		seal, isAncestor := s.registry.findSealAt(s.registry.findLatestProjection(file.Chain), id.log)
+		return isAncestor && id.logRange.End <= seal.Length && batches[id.log].Contains(id.logRange)
+	})
+}
+
+// checkRestoredReceipts reads every receipt in phaseWaived, and otherwise a sample.
+func (s *simulation) checkRestoredReceipts(store *client.Client, phase restorePhase) error {
+	isEarly := phase == phaseCopying
+	ctx, batches := context.Background(), s.listRestorableBatches()
+	for index, o := range s.operations {
+		isReceipt := o.Error == "" && (o.Kind == history.KindAppend || o.Kind == history.KindWrite)
+		if !isReceipt || phase != phaseWaived && s.Random.IntN(len(s.operations)) > sampledOperationCount {
+			continue
+		}
+		receipt := o.Result
+		data, err := store.Read(ctx, receipt.Name, int64(receipt.Offset), int64(receipt.Length))
+		// An upload that was in flight during the restore may add to a log.
+		for attempt := 0; attempt < 3 && !isEarly && err != nil && strings.Contains(err.Error(), "run 'chainstore mirror restore"); attempt++ {
+			file, _ := record.ParseFileName(receipt.Name) // A server has issued it.
+			s.extendRestore(file.Chain)
+			data, err = store.Read(ctx, receipt.Name, int64(receipt.Offset), int64(receipt.Length))
+		}
+		switch {
+		case err == nil && checksum.Compute(data) == receipt.Checksum:
+			s.counters["restore: receipt read"]++
+		case isEarly && errors.Is(err, client.ErrUnavailable):
+			s.counters["restore: receipt unavailable during the copy"]++
+		case !errors.Is(err, client.ErrDataLost):
+			return fmt.Errorf("R27: the receipt %+v reads as %d other bytes, or fails with %w", receipt, len(data), err)
+		case index < s.mirror.waitedOperationCount || s.isRestorable(batches, receipt):
+			return fmt.Errorf("R26: the receipt %+v is in the mirror, but: %w", receipt, err)
+		case isEarly:
+		default:
+			s.counters["restore: receipt lost"]++
+			if _, err := store.Write(ctx, receipt.Name, int64(receipt.Offset), make([]byte, receipt.Length)); !errors.Is(err, client.ErrDataLost) && !errors.Is(err, client.ErrUnavailable) {
+				return fmt.Errorf("R27: a write to the lost range %+v ends with %w, expected data_lost or unavailable", receipt, err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkRestoredObjects also requires that each listed object is found by its name, and that new names work.
+func (s *simulation) checkRestoredObjects(store *client.Client) error {
+	ctx, isListed := context.Background(), map[string]bool{}
+	for object, err := range store.ListObjects(ctx, "load") {
+		if err == nil {
+			isListed[object.Name] = true
+			_, err = store.StatObject(ctx, object.Name)
+		}
+		if err != nil && !errors.Is(err, client.ErrDataLost) {
+			return fmt.Errorf("list the objects, and find %q: %w", object.Name, err)
+		}
+	}
+	for index, o := range s.operations {
+		if o.Kind != history.KindPutObject || o.Error != "" {
+			continue
+		}
+		var content bytes.Buffer
+		reader, err := store.OpenObject(ctx, o.Name)
+		if err == nil {
+			err = reader.WriteRange(ctx, &content, 0, int64(o.Length))
+		}
+		isLost := errors.Is(err, client.ErrDataLost) || errors.Is(err, client.ErrNotFound) && client.HasUnidentifiedLoss(err)
+		if isLost && index >= s.mirror.waitedOperationCount {
+			s.counters["restore: object lost"]++
+		} else if err != nil || checksum.Compute(content.Bytes()) != o.Checksum || !isListed[o.Name] {
+			return fmt.Errorf("R27: object %q reads as %d bytes, %w, with is_listed=%t; expected those of %v", o.Name, content.Len(), err, isListed[o.Name], &o)
+		}
+	}
+	for index := range 4 {
+		if _, err := store.PutObject(ctx, fmt.Sprint("restored/", index), strings.NewReader("new")); err != nil {
+			return fmt.Errorf("put a new object: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkRestoredStreams(store *client.Client) error {
+	readFrames := func(i *instrument, options ...client.CatOption) (*frameChecker, error) {
+		checker := &frameChecker{}
+		for blob, err := range store.Cat(context.Background(), i.prefix, options...) {
+			if err == nil {
+				err = checker.checkFrame(i, blob)
+			}
+			if err != nil {
+				return checker, err
+			}
+		}
+		return checker, nil
+	}
+	for index, i := range s.streams.instruments {
+		// A chain that was destroyed before its first epoch has lost nothing.
+		hasGap := slices.ContainsFunc(s.registry.clusterMap.Chains, func(chain cluster.Chain) bool { return chain.Gap != nil })
+		if _, err := readFrames(i); hasGap && !errors.Is(err, client.ErrDataLost) {
+			return fmt.Errorf("R27: a read of the stream %s across the gap ends with %w, expected data_lost", i.prefix, err)
+		}
+		checker, err := readFrames(i, client.AllowIncomplete())
+		if err != nil && !errors.Is(err, client.ErrDataLost) {
+			return fmt.Errorf("read what is left of the stream %s: %w", i.prefix, err)
+		}
+		if s.mirror.waitedFrames != nil {
+			s.counters["restore: stream checked"]++
+			if err := checker.checkComplete(i.prefix, s.mirror.waitedFrames[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
