@@ -51,8 +51,26 @@ which is harmless: deleting a superset leaves none behind. Segments with under 1
 
 Wrong guess: that the settings were the problem. Each row is rewritten 5 to 10 times at about 0.7 µs whatever they are, so only fewer rows help.
 
+## Absent keys
+
+With keyed appends, lookups took a quarter of the three servers' CPU. The head seeks twice in every level for each new key. Tables now have a Bloom filter of their keys.
+A comparer with another name would have forced a rebuild of every catalog, so it only gets a `Split` function. A test opens one catalog alternately with and without filters.
+
+The first version kept writing columnar tables in their old schema. It passed that test, but failed Pebble's own assertions, which the race detector enables: a schema must divide keys as the comparer does.
+New tables therefore have row blocks, which earlier releases read too. Alternating runs of 12 to 15 s with blobs of 200 bytes and 256 writers:
+
+| | Thousands/s | Servers' CPU per append, µs |
+| --- | --- | --- |
+| Without | 38.7, 34.2, 31.3 | 63, 71, 77 |
+| The first version, which also had names in its filter | 44.2, 36.4, 36.9 | 53, 64, 63 |
+| Without | 37.7, 50.7, 43.3 | 69, 48, 63 |
+| With row blocks (chosen) | 43.5, 43.4, 46.5 | 50, 52, 56 |
+
+So five of six pairs gained, by 9 to 28% of the CPU. A plain append took 30 µs. Small objects gained nothing, at 68 µs in one run each, so the filter has no names.
+Row blocks also lowered the store's CPU with 9,000 files by 4 to 13%, and that of a cached lookup by 2 to 23%.
+Tables with over 300,000 keys have none, because a lookup would read megabytes of filter whenever the cache lacks it.
+
 ## Not built
 
 - Segments of 1 GiB for many files would quarter the rows. They would also quadruple the scan after a crash and the space for a repair.
 - Keeping the rows of unpacked segments in RAM would spare the catalog their insertion and deletion, but only with archive disks.
-- A Bloom filter for absent keys needs a prefix in Pebble's comparer, on which the layout of existing tables depends.

@@ -22,6 +22,12 @@ var _ = registerMutants([]mutant{
 	{"R18", "A deferred sync of the catalog never happens", testID{"internal/storage", "TestSegmentsThatCloseTogetherShareASyncOfTheCatalog"}, []edit{
 		{"storage/catalog/handle.go", "h.isSyncDue = true, wasLimited", "h.isSyncDue = true, false"},
 	}},
+	{"P2", "A table's filter excludes the idempotency keys that it has", testID{"internal/storage/catalog/pebblecatalog", "TestKeysAreFoundInTablesWithAndWithoutFilters"}, []edit{
+		{"storage/catalog/pebblecatalog/keyfilter.go", "w.bloom.AddKey(prefix)", "w.bloom.AddKey(prefix[1:])"},
+	}},
+	{"P2", "An omitted filter excludes every idempotency key", testID{"internal/storage/catalog/pebblecatalog", "TestFilterOfTooManyKeysExcludesNone"}, []edit{
+		{"storage/catalog/pebblecatalog/keyfilter.go", " || len(filter) == len(omittedFilter)", ""},
+	}},
 	{"R15", "An allocated spare file has no footer", testID{"internal/storage", "TestAllocatedZerosAreOverwrittenAndTrimmed"}, []edit{
 		{"storage/segment/spare.go", "file.WriteBuffers([][]byte{trailer.Bytes}, capacityBytes)", "error(nil)"},
 	}},

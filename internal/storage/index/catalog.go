@@ -52,6 +52,15 @@ func appendRequestKey(key []byte, digest record.Digest, request record.RequestID
 	return binary.BigEndian.AppendUint64(append(append(key, byte(tableSequences)), request.Writer[:]...), request.Sequence)
 }
 
+// CutKeyPrefix reports whether a catalog key is that of an idempotency key, and returns the part that its rows share.
+func CutKeyPrefix(key []byte) (prefix []byte, isKey bool) {
+	const prefixBytes = 1 + len(record.Digest{})
+	if len(key) < prefixBytes || table(key[0]) != tableKeys {
+		return nil, false
+	}
+	return key[:prefixBytes], true
+}
+
 // appendRunID makes a key unique, so that no insertion replaces another run's row.
 func appendRunID(key []byte, run *Run) []byte {
 	key = codec.AppendUint64(codec.AppendVarint(key, run.Log.Number), run.Log.Checksum)
@@ -63,6 +72,8 @@ func appendRunID(key []byte, run *Run) []byte {
 // failure. Key and Value are valid until the next move.
 type Iterator interface {
 	SeekGE(key []byte) bool
+	// SeekPrefixGE is SeekGE for a result of CutKeyPrefix. It and Next may then end at the first row without that prefix.
+	SeekPrefixGE(prefix []byte) bool
 	SeekLT(key []byte) bool
 	Next() bool
 	Prev() bool
@@ -131,5 +142,9 @@ func (c *catalogSource) visitChunkRunsBackward(name string, visit func(Run) bool
 
 func (c *catalogSource) visitRequestRuns(query *protocol.Query, visit func(Run) bool) {
 	prefix := appendRequestKey(nil, query.Key, query.Request)
-	c.visitRows(prefix, c.rows.SeekGE(prefix), Iterator.Next, visit)
+	seek := c.rows.SeekGE
+	if _, isKey := CutKeyPrefix(prefix); isKey {
+		seek = c.rows.SeekPrefixGE
+	}
+	c.visitRows(prefix, seek(prefix), Iterator.Next, visit)
 }

@@ -151,6 +151,8 @@ func (i *iterator) SeekGE(key []byte) bool {
 	return i.moveTo(position)
 }
 
+func (i *iterator) SeekPrefixGE(prefix []byte) bool { return i.SeekGE(prefix) }
+
 func (i *iterator) SeekLT(key []byte) bool {
 	i.SeekGE(key)
 	return i.Prev()

@@ -156,6 +156,7 @@ func (c *database) openInstance(filter *errorFilter) (err error) {
 		},
 	}
 	options.Levels[0].IndexBlockSize = indexBlockBytes // The other levels inherit it.
+	enableKeyFilters(options)
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			err = fmt.Errorf("pebble panicked: %v", recovered)
@@ -268,7 +269,7 @@ func (c *database) NewIterator() (index.Iterator, error) {
 	err := errClosed
 	if c.db != nil {
 		var rows *pebble.Iterator
-		if rows, err = c.db.NewIter(nil); err == nil {
+		if rows, err = c.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err == nil {
 			return iterator{rows, &c.instanceMutex}, nil
 		}
 	}
