@@ -167,11 +167,7 @@ func (f *detachedFile) runWrite(buffers [][]byte, storage []*buffer.Buffer, writ
 }
 
 func joinBuffers(buffers [][]byte) *buffer.Buffer {
-	sizeBytes := 0
-	for _, data := range buffers {
-		sizeBytes += len(data)
-	}
-	joined := buffer.Get(sizeBytes)
+	joined := buffer.Get(sumLengths(buffers))
 	remaining := joined.Bytes
 	for _, data := range buffers {
 		remaining = remaining[copy(remaining, data):]

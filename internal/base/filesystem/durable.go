@@ -4,8 +4,8 @@ import "github.com/rivenmoor/chainstore/internal/base/buffer"
 
 // syncingWriter is a File that can write and sync in one step.
 type syncingWriter interface {
-	// tryWrite returns false if the caller must use WriteBuffers and Sync instead. No sync has failed then.
-	tryWrite(buffers [][]byte, offset int64, needsSync bool) (isDone bool, err error)
+	// tryWriteAndSync returns false if the caller must use WriteBuffers and Sync instead. No sync has failed then.
+	tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error)
 }
 
 // detachedWriter is a File of Detach.
@@ -35,7 +35,7 @@ func WriteSharedAndSync(file File, buffers [][]byte, storage []*buffer.Buffer, o
 		return detached.runWrite(buffers, storage, func(file File, stable [][]byte) error { return WriteAndSync(file, stable, offset) })
 	}
 	if writer, isSyncing := file.(syncingWriter); isSyncing {
-		if isDone, err := writer.tryWrite(buffers, offset, true); isDone {
+		if isDone, err := writer.tryWriteAndSync(buffers, offset); isDone {
 			return err
 		}
 	}

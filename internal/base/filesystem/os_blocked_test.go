@@ -50,7 +50,7 @@ func TestWriteAndSyncReturnsWhileOtherThreadsAreBlocked(t *testing.T) {
 		var err error
 		for ; err == nil && writeCount.Load() < 16; writeCount.Add(1) {
 			tasks.Go(blockThread)
-			err = WriteAndSync(file, [][]byte{newBlock(1)}, 0)
+			err = writeAfterAPause(file, [][]byte{newBlock(1)}, 0)
 		}
 		result <- err
 	})

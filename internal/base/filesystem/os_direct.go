@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +20,10 @@ import (
 // waits for the other bytes before it syncs or overwrites the file of an earlier process.
 var lockOffset = 1 + rand.Int64N(1<<62)
 
+// A write through io_uring passes through several threads, but lets a quiet server keep one processor. One that
+// follows the previous one within backToBackGap delays a waiting writer, so it blocks its own thread instead. See journal/log-writer.md.
+const backToBackGap = 2 * time.Millisecond
+
 // directFile is written with direct I/O.
 type directFile struct {
 	osFile
@@ -26,6 +32,8 @@ type directFile struct {
 	hasDurableOverwrites bool
 	// lockOnce must succeed before a write through io_uring.
 	lockOnce func() error
+	// latestSyncTime is nil, or the end of the latest write with a sync.
+	latestSyncTime atomic.Pointer[time.Time]
 }
 
 func newDirectFile(file osFile) *directFile {
@@ -44,29 +52,63 @@ func newDirectFile(file osFile) *directFile {
 // WriteBuffers lets a quiet server write spare files without taking more processors.
 func (f *directFile) WriteBuffers(buffers [][]byte, offset int64) error {
 	if platform.HasFewProcessors() {
-		if isDone, err := f.tryWrite(buffers, offset, false); isDone {
+		if isDone, err := f.tryRingWrite(buffers, offset, false); isDone {
 			return err
 		}
 	}
 	return f.osFile.WriteBuffers(buffers, offset)
 }
 
-func (f *directFile) tryWrite(buffers [][]byte, offset int64, needsSync bool) (isDone bool, err error) {
+func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
+	defer func() { f.latestSyncTime.Store(new(time.Now())) }()
+	if latest := f.latestSyncTime.Load(); latest != nil && time.Since(*latest) < backToBackGap {
+		return f.tryBlockingOverwrite(buffers, offset)
+	}
+	return f.tryRingWrite(buffers, offset, true)
+}
+
+// isDurableOverwrite reports whether RWF_DSYNC can replace the sync of a write that ends at end.
+// Before Linux 6.7, ext4 did not sync the new size of a direct write with that flag.
+func (f *directFile) isDurableOverwrite(descriptor int, end int64) bool {
+	return f.hasDurableOverwrites && end <= readCachedSize(descriptor)
+}
+
+func (f *directFile) tryBlockingOverwrite(buffers [][]byte, offset int64) (isDone bool, err error) {
+	if !f.hasDurableOverwrites || len(buffers) > maxWriteBuffers {
+		return false, nil
+	}
+	sizeBytes := sumLengths(buffers)
+	f.prepareToBlock()
+	err = f.call("write", func(descriptor int) error {
+		if !f.isDurableOverwrite(descriptor, offset+int64(sizeBytes)) {
+			return nil
+		}
+		count, err := unix.Pwritev2(descriptor, buffers, offset, unix.RWF_DSYNC)
+		isDone = count == sizeBytes
+		return err
+	})
+	return isDone || err != nil, err
+}
+
+func sumLengths(buffers [][]byte) (sizeBytes int) {
+	for _, data := range buffers {
+		sizeBytes += len(data)
+	}
+	return sizeBytes
+}
+
+func (f *directFile) tryRingWrite(buffers [][]byte, offset int64, needsSync bool) (isDone bool, err error) {
 	// A write to memory waits for nothing. Through a worker, it lowered the throughput by 13%.
 	if f.isInMemory || len(buffers) == 0 || len(buffers) > maxWriteBuffers || f.lockOnce() != nil {
 		return false, nil
 	}
-	sizeBytes := 0
-	for _, data := range buffers {
-		sizeBytes += len(data)
-	}
+	sizeBytes := sumLengths(buffers)
 	var operations []iouring.Operation
 	err = f.call("write", func(descriptor int) error {
 		switch {
 		case !needsSync:
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0)}
-		// Before Linux 6.7, ext4 did not sync the new size of a direct write with RWF_DSYNC.
-		case f.hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor):
+		case f.isDurableOverwrite(descriptor, offset+int64(sizeBytes)):
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, unix.RWF_DSYNC)}
 		default:
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0), iouring.NewSync(descriptor)}

@@ -43,7 +43,27 @@ func createDirectFile(t *testing.T, path string) File {
 	return file
 }
 
-func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) {
+// writeFunction is WriteAndSync on one of its paths.
+type writeFunction func(file File, buffers [][]byte, offset int64) error
+
+func writeAfterAPause(file File, buffers [][]byte, offset int64) error {
+	file.(*directFile).latestSyncTime.Store(nil)
+	return WriteAndSync(file, buffers, offset)
+}
+
+func writeBackToBack(file File, buffers [][]byte, offset int64) error {
+	file.(*directFile).latestSyncTime.Store(new(time.Now().Add(time.Hour)))
+	return WriteAndSync(file, buffers, offset)
+}
+
+func runOnEachPath(t *testing.T, test func(*testing.T, writeFunction)) {
+	t.Run("after a pause", func(t *testing.T) { test(t, writeAfterAPause) })
+	t.Run("back to back", func(t *testing.T) { test(t, writeBackToBack) })
+}
+
+func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) { runOnEachPath(t, testAppendsAndOverwrites) }
+
+func testAppendsAndOverwrites(t *testing.T, writeAndSync writeFunction) {
 	path := makePathOnDisk(t)
 	file := createDirectFile(t, path)
 	var expected []byte
@@ -55,7 +75,7 @@ func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) {
 		offset, data := write.firstBlock*buffer.Alignment, bytes.Join(buffers, nil)
 		expected = append(expected, make([]byte, max(0, offset+len(data)-len(expected)))...)
 		copy(expected[offset:], data)
-		if err := WriteAndSync(file, buffers, int64(offset)); err != nil {
+		if err := writeAndSync(file, buffers, int64(offset)); err != nil {
 			t.Fatalf("write %+v: %v", write, err)
 		}
 		if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
@@ -65,7 +85,9 @@ func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) {
 }
 
 // Without O_DIRECT, a missing sync leaves a dirty page.
-func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
+func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) { runOnEachPath(t, testLeavesNoDirtyPage) }
+
+func testLeavesNoDirtyPage(t *testing.T, writeAndSync writeFunction) {
 	raw, err := os.Create(makePathOnDisk(t))
 	if err != nil {
 		t.Fatal(err)
@@ -73,7 +95,7 @@ func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
 	defer raw.Close()
 	file := newDirectFile(osFile{File: raw})
 	for _, name := range []string{"append", "overwrite"} {
-		if err := WriteAndSync(file, [][]byte{newBlock(1)}, 0); err != nil {
+		if err := writeAndSync(file, [][]byte{newBlock(1)}, 0); err != nil {
 			t.Fatal(err)
 		}
 		var status unix.Cachestat_t
@@ -166,7 +188,7 @@ func TestOpenFilesAreComparable(t *testing.T) {
 
 func TestWriteThroughTheRingWithoutASync(t *testing.T) {
 	path, expected := makePathOnDisk(t), newBlock(7)
-	isDone, err := createDirectFile(t, path).(syncingWriter).tryWrite([][]byte{expected}, 0, false)
+	isDone, err := createDirectFile(t, path).(*directFile).tryRingWrite([][]byte{expected}, 0, false)
 	if !isDone {
 		t.Skip("io_uring is not available")
 	}
@@ -176,8 +198,14 @@ func TestWriteThroughTheRingWithoutASync(t *testing.T) {
 }
 
 // The limit on the file size cuts the write short, as a full disk can. It is far above the files of other tests.
-func TestShortWriteIsAnError(t *testing.T) {
+func TestShortWriteIsAnError(t *testing.T) { runOnEachPath(t, testShortWriteIsAnError) }
+
+func testShortWriteIsAnError(t *testing.T, writeAndSync writeFunction) {
 	const limitBytes = 1 << 36
+	appended, overwritten := createDirectFile(t, makePathOnDisk(t)), createDirectFile(t, makePathOnDisk(t))
+	if err := overwritten.WriteBuffers([][]byte{newBlock(0)}, limitBytes); err != nil {
+		t.Fatal(err)
+	}
 	var original unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &original); err != nil {
 		t.Fatal(err)
@@ -186,8 +214,9 @@ func TestShortWriteIsAnError(t *testing.T) {
 		t.Skip(err)
 	}
 	defer func() { _ = unix.Setrlimit(unix.RLIMIT_FSIZE, &original) }()
-	err := WriteAndSync(createDirectFile(t, makePathOnDisk(t)), [][]byte{newBlock(1), newBlock(2)}, limitBytes-buffer.Alignment)
-	if !errors.Is(err, unix.EFBIG) {
-		t.Errorf("error = %v, expected EFBIG", err)
+	for name, file := range map[string]File{"append": appended, "overwrite": overwritten} {
+		if err := writeAndSync(file, [][]byte{newBlock(1), newBlock(2)}, limitBytes-buffer.Alignment); !errors.Is(err, unix.EFBIG) {
+			t.Errorf("%s: error = %v, expected EFBIG", name, err)
+		}
 	}
 }
