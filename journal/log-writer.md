@@ -37,6 +37,14 @@ Writing through a mapping on several threads was rejected on paper: a fault per 
 
 The first version mapped the whole file for `MADV_COLLAPSE`, which added 256 MiB to the server's resident memory. It now maps 2 MiB at a time.
 
+It also raised the p99 at 7,500 mixed appends/s with TLS. The allocation takes 50 ms, and a quiet server gave up its spare processors meanwhile. Three alternating runs of 8 s:
+
+| | p99, ms |
+| --- | --- |
+| One `PrepareToBlock` per file | 24.9, 43.2, 26.1 |
+| No allocation below 250 MB/s | 6.7, 7.8, 8.7 |
+| One `PrepareToBlock` per huge page (chosen) | 5.3, 5.6, 5.8 |
+
 ## Indexing
 
 A write only queues its batches' entries. A task indexes them once 512 have gathered, so a lightly loaded server wakes no task per batch.

@@ -31,7 +31,9 @@ func allocateHugePages(descriptor int, sizeBytes int64) error {
 	defer func() { _ = unix.Munmap(region) }() // It fails only for memory that was not mapped.
 	aligned := region[-uintptr(unsafe.Pointer(&region[0]))%hugePageBytes:][:hugePageBytes]
 	for offset := int64(0); offset < sizeBytes; offset += hugePageBytes {
-		// It skips a range without any page.
+		// The loop outlasts the processors that a single call adds, and would then starve the other tasks.
+		platform.PrepareToBlock()
+		// MADV_COLLAPSE skips a range without any page.
 		if _, err := unix.Pwrite(descriptor, []byte{0}, offset+hugePageBytes-1); err != nil {
 			return err
 		}
