@@ -34,18 +34,11 @@ var (
 // crypto/tls makes a blocking call for each. See journal/tls-cost.md.
 type tlsConn struct {
 	*tls.Conn
-	records  recordConn
-	own      *ownRecords
-	ownStart sync.Once
+	records recordConn
 }
 
 func newTLSConn(socket *tcpConn, start func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *tlsConn {
 	c := &tlsConn{records: recordConn{tcpConn: socket}}
-	if usesOwnRecords {
-		c.own = &ownRecords{isServer: config.GetConfigForClient != nil}
-		config = config.Clone()
-		config.KeyLogWriter = &c.own.keyLog
-	}
 	c.Conn = start(&c.records, config)
 	return c
 }
@@ -58,9 +51,6 @@ func (c *tlsConn) completeHandshake(ctx context.Context) error {
 		c.records.handshakeSlot.release()
 		return err
 	}
-	if c.own != nil {
-		c.ownStart.Do(c.own.start)
-	}
 	c.records.isBuffered.Store(true)
 	return nil
 }
@@ -68,9 +58,6 @@ func (c *tlsConn) completeHandshake(ctx context.Context) error {
 func (c *tlsConn) Read(destination []byte) (int, error) {
 	if err := c.completeHandshake(context.Background()); err != nil {
 		return 0, err
-	}
-	if c.own != nil {
-		return c.own.read(c.records.tcpConn, destination)
 	}
 	return c.Conn.Read(destination)
 }
@@ -98,9 +85,6 @@ func (c *tlsConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
 
 // encryptBuffers appends buffers to the pending records, and calls afterRecord as they grow.
 func (c *tlsConn) encryptBuffers(buffers [][]byte, afterRecord func() error) (count int, err error) {
-	if c.own != nil {
-		return c.sealBuffers(buffers, afterRecord)
-	}
 	writer, _ := plaintextWriters.Get().(*bufio.Writer)
 	defer plaintextWriters.Put(writer)
 	writer.Reset(c.Conn)
@@ -158,10 +142,6 @@ type recordConn struct {
 }
 
 func (c *recordConn) Read(destination []byte) (int, error) {
-	if usesOwnRecords {
-		// The handshake must leave the first application data in the socket.
-		return c.reader.read(c.tcpConn, destination[:min(len(destination), max(c.reader.remainingBytes, 1))])
-	}
 	return c.reader.read(c.tcpConn, destination)
 }
 
