@@ -95,26 +95,6 @@ func (item *Item) EstimateBytes() int {
 
 // Build encodes items. The batch is valid until the caller releases storage.
 func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
-	b, storage = BuildWithoutPayloads(header, items)
-	b.CopyPayloads(items, 0, len(b.Bytes))
-	return b, storage
-}
-
-// CopyPayloads completes b.Bytes[start:end] of a batch that BuildWithoutPayloads has made of items.
-// Calls for disjoint ranges may be concurrent.
-func (b *Batch) CopyPayloads(items []Item, start, end int) {
-	payloadStart := b.metadataBytes
-	for index := 0; index < len(items) && payloadStart < end; index++ {
-		payload := items[index].Payload
-		if skippedBytes := max(start-payloadStart, 0); skippedBytes < len(payload) {
-			copy(b.Bytes[payloadStart+skippedBytes:end], payload[skippedBytes:])
-		}
-		payloadStart += len(payload)
-	}
-}
-
-// BuildWithoutPayloads is Build that leaves the payloads to CopyPayloads.
-func BuildWithoutPayloads(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	estimatedBytes := HeaderBytes
 	payloadBytes := 0
 	for index := range items {
@@ -132,13 +112,12 @@ func BuildWithoutPayloads(header Header, items []Item) (b *Batch, storage *buffe
 	}
 	b = &Batch{Header: header, Entries: make([]record.Entry, len(items)), Bytes: storage.Bytes, metadataBytes: len(data)}
 	encodeHeader(data, header, len(b.Bytes), len(items))
-	payloadStart := len(data)
 	for index := range items {
 		item := &items[index]
-		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, payloadStart)
-		payloadStart += len(item.Payload)
+		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, len(data))
+		data = append(data, item.Payload...)
 	}
-	clear(b.Bytes[payloadStart:])
+	clear(b.Bytes[len(data):])
 	return b, storage
 }
 

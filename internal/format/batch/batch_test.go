@@ -181,21 +181,3 @@ func FuzzMerge(f *testing.F) {
 		}
 	})
 }
-
-func TestPayloadsCopiedInAnyPartsGiveTheSameBatch(t *testing.T) {
-	items := []Item{newItem(1), reservation, newItem(5000), newItem(3), newItem(record.BlockBytes + 1)}
-	expected := encodeItems(items...)
-	for _, partBytes := range []int{1, 7, Alignment, len(expected) - 1} {
-		b, storage := BuildWithoutPayloads(sampleHeader, items)
-		for index := range b.Entries {
-			clear(b.Payload(&b.Entries[index])) // The buffer may still hold the last batch.
-		}
-		for end := len(b.Bytes); end > 0; end -= partBytes {
-			b.CopyPayloads(items, max(end-partBytes, 0), end)
-		}
-		if !bytes.Equal(b.Bytes, expected) {
-			t.Errorf("part_bytes=%d: the batch differs from the result of Build", partBytes)
-		}
-		storage.Release()
-	}
-}

@@ -15,12 +15,6 @@ const (
 	windowBytes = 32 << 20
 	// targetBatchBytes ends a batch. A batch that large is built at once.
 	targetBatchBytes = 256 << 10
-	// With a backlog, a batch of small writes may have what the chain commits in backlogBatchDuration, up to maxBacklogBatchBytes.
-	backlogBatchDuration = 2 * time.Millisecond
-	maxBacklogBatchBytes = 2 << 20
-	// Up to copyTaskCount tasks copy the payloads of a batch, in parts of at least copyPartBytes. That outlasts a wake-up.
-	copyTaskCount = 4
-	copyPartBytes = 384 << 10
 	// pipelineDepth is the number of uncommitted batches of small writes above which those
 	// accumulate until a batch is full or due.
 	pipelineDepth = 3
@@ -196,19 +190,13 @@ func (b *builder) takeBatches(now time.Time, step *builderStep) {
 	// Small writes that wait for the pipeline must not end up behind another large batch.
 	isLargeReady := b.isReady(&b.largeWrites, true)
 	if isLargeReady || b.isReady(&b.smallWrites, delay <= 0 || step.isCommitRecordDue) {
-		step.small = b.smallWrites.takeBatch(b.selectSmallBatchBytes(), &step.canceled)
+		step.small = b.smallWrites.takeBatch(&step.canceled)
 	} else if b.isReady(&b.smallWrites, true) {
 		step.timeout = delay
 	}
 	if isLargeReady {
-		step.large = b.largeWrites.takeBatch(targetBatchBytes, &step.canceled)
+		step.large = b.largeWrites.takeBatch(&step.canceled)
 	}
-}
-
-// selectSmallBatchBytes keeps a large batch to a small part of the backlog, so that it adds little to the latency.
-func (b *builder) selectSmallBatchBytes() int {
-	rateBytes := b.commitRate.SizeBytes / int(largeWindowDelay/backlogBatchDuration)
-	return max(targetBatchBytes, min(b.smallWrites.queuedBytes/shareDivisor, rateBytes, maxBacklogBatchBytes))
 }
 
 // buildBatch logs writes as one batch. Empty batches precede it if one of its blocks would otherwise imitate a header.
@@ -220,14 +208,14 @@ func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 		}
 		b.items = append(b.items, writes[index].Item)
 	}
-	built, storage := b.encodeItems()
+	built, storage := batch.Build(b.newHeader(), b.items)
 	if safeOffset := built.FindSafeOffset(); safeOffset != b.offset {
 		storage.Release()
 		for b.offset < safeOffset {
 			empty, emptyStorage := batch.Build(b.newHeader(), nil)
 			b.logBatch(pendingBatch{Batch: empty}, emptyStorage)
 		}
-		built, storage = b.encodeItems()
+		built, storage = batch.Build(b.newHeader(), b.items)
 	}
 	clear(b.items)
 	for index := range writes {
@@ -235,17 +223,6 @@ func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 		writes[index].Waiter.ReleasePayload()
 	}
 	b.logBatch(pendingBatch{Batch: built, writes: writes, queue: queue}, storage)
-}
-
-// encodeItems returns the next batch of the log. Several tasks copy a large one, since one would limit the chain.
-func (b *builder) encodeItems() (*batch.Batch, *buffer.Buffer) {
-	built, storage := batch.BuildWithoutPayloads(b.newHeader(), b.items)
-	sizeBytes := len(built.Bytes)
-	partCount := max(sizeBytes/copyPartBytes, 1)
-	platform.RunParallel(b.config.Runtime, partCount, copyTaskCount, func(index int) {
-		built.CopyPayloads(b.items, sizeBytes*index/partCount, sizeBytes*(index+1)/partCount)
-	})
-	return built, storage
 }
 
 func (b *builder) newHeader() batch.Header {

@@ -2,7 +2,6 @@ package batcher
 
 import (
 	"bytes"
-	"crypto/rand"
 	"testing"
 	"time"
 
@@ -82,31 +81,5 @@ func TestNoPayloadBlockIsABatchOfItsPosition(t *testing.T) {
 				t.Errorf("entry = %+v, expected the payload at file offset 0", entry)
 			}
 		})
-	}
-}
-
-func TestBatchThatSeveralTasksCopyIsValid(t *testing.T) {
-	expected := make([]byte, 5*copyPartBytes+1)
-	_, _ = rand.Read(expected)
-	built := newBuilder(newIdleBatcher()).logPayload(expected)
-	if decoded, err := batch.Decode(built.Bytes, built.Log, 0); err != nil || !bytes.Equal(decoded.Payload(&decoded.Entries[0]), expected) {
-		t.Errorf("error = %v, expected a batch with the payload", err)
-	}
-}
-
-func TestSmallBatchesGrowOnlyWithABacklogOnAFastChain(t *testing.T) {
-	for _, testCase := range []struct{ queuedBytes, bytesPerSecond, expected int }{
-		{1 << 20, 2e9, targetBatchBytes},
-		{8 << 20, 2e9, 1 << 20},
-		{64 << 20, 2e9, maxBacklogBatchBytes},
-		{64 << 20, 500e6, 1e6},
-		{64 << 20, 100e6, targetBatchBytes},
-	} {
-		b := newBuilder(newIdleBatcher())
-		b.smallWrites.queuedBytes = testCase.queuedBytes
-		b.commitRate.SizeBytes = testCase.bytesPerSecond / int(time.Second/largeWindowDelay)
-		if actual := b.selectSmallBatchBytes(); actual != testCase.expected {
-			t.Errorf("%+v: batch_bytes = %d", testCase, actual)
-		}
 	}
 }

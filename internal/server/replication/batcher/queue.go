@@ -90,11 +90,11 @@ func sumBytes(writes []*Write) (sizeBytes int) {
 	return sizeBytes
 }
 
-// takeBatch removes the writes of one batch, which ends once it has targetBytes. It appends the canceled
-// ones among them to canceled instead.
-func (q *writeQueue) takeBatch(targetBytes int, canceled *[]*Write) []*Write {
+// takeBatch removes the writes of one batch, and appends the canceled ones among them to
+// canceled instead.
+func (q *writeQueue) takeBatch(canceled *[]*Write) []*Write {
 	sizeBytes := sumBytes(q.writes)
-	for sizeBytes < targetBytes && len(q.backlog.turns) > 0 {
+	for sizeBytes < targetBatchBytes && len(q.backlog.turns) > 0 {
 		write := q.backlog.pop()
 		sizeBytes += write.sizeBytes
 		q.enqueue(write)

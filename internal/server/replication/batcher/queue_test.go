@@ -51,7 +51,7 @@ func TestClientsTakeTurnsInTheQueue(t *testing.T) {
 				queue.takeCanceled(&canceled)
 			}
 			for queue.countWrites() > 0 {
-				batched = append(batched, queue.takeBatch(targetBatchBytes, &canceled)...)
+				batched = append(batched, queue.takeBatch(&canceled)...)
 			}
 			if actual := formatNames(batched); actual != testCase.expected || len(canceled) != len(strings.Fields(testCase.expectedCanceled)) {
 				t.Errorf("%+v, swept=%t: batched %q and canceled %q", testCase, isSwept, actual, formatNames(canceled))
@@ -76,7 +76,7 @@ func TestClientWithSmallerWritesGetsEqualBytes(t *testing.T) {
 	servedBytes := map[admission.ClientID]int{}
 	var inFlight []*Write
 	for range 1000 {
-		batched := queue.takeBatch(targetBatchBytes, nil)
+		batched := queue.takeBatch(nil)
 		servedBytes[batched[0].Client] += len(batched[0].Payload)
 		for _, write := range inFlight {
 			queue.push(write)
@@ -99,7 +99,7 @@ func TestNewClientsStarveNoOther(t *testing.T) {
 		write := newNamedWrite("new")
 		write.Client = admission.NewConnectionID(uint64(index + 1))
 		queue.push(write)
-		if queue.takeBatch(targetBatchBytes, nil)[0].Client == 'a' {
+		if queue.takeBatch(nil)[0].Client == 'a' {
 			servedCount++
 		}
 	}
@@ -125,7 +125,7 @@ func TestWaitForSubmittedCoversTheBacklog(t *testing.T) {
 				t.Fatalf("WaitForSubmitted returned after %d commits, expected %d", committedCount, writeCount)
 			}
 			b.mutex.Lock()
-			queue.lastCommitted = queue.takeBatch(targetBatchBytes, nil)[0].sequence
+			queue.lastCommitted = queue.takeBatch(nil)[0].sequence
 			b.changed.Broadcast()
 			b.mutex.Unlock()
 		}
