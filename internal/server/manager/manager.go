@@ -136,7 +136,8 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	state.MapFormat = snapshot.Map.SelectFormat()
 	state.IsWaiverDue = len(m.ListWaiverChanges(view.History)) > 0
 	if view.IsServing() {
-		state.CommitPendingSince = view.Replica.Progress().PendingSince
+		progress := view.Replica.Progress()
+		state.CommitPendingSince, state.CommitTime = progress.PendingSince, progress.CommitTime
 		state.ReceiptPendingSince = view.Replica.FindOldestPendingTime()
 		state.ArrivedBytes = view.Replica.MeasureArrivedBytes()
 	}

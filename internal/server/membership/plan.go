@@ -56,6 +56,8 @@ type State struct {
 	// CommitPendingSince is when the watermark last moved while batches were
 	// waiting for it, or zero.
 	CommitPendingSince time.Time
+	// CommitTime is when the watermark of the epoch last moved, or zero.
+	CommitTime time.Time
 	// ReceiptPendingSince is when the oldest batch that awaits its commit or its receipts arrived, or zero.
 	// On the head, that is the arrival of its earliest write.
 	ReceiptPendingSince time.Time
@@ -295,7 +297,7 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 			return member.Name + " stopped"
 		case !o.hasFailure && isCurrent && o.heartbeat.Incarnation != member.Incarnation:
 			return member.Name + " restarted"
-		case m.hasTimedOut(o):
+		case m.hasTimedOut(o, state.CommitTime):
 			return fmt.Sprintf("%s did not answer %s for %v", member.Name, m.name, m.failureTimeout)
 		case isCurrent && o.heartbeat.CertificateError != "":
 			return member.Name + " has an unusable certificate"

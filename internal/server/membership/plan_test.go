@@ -95,6 +95,18 @@ func TestShortPausesChangeNothingAndSilenceRemoves(t *testing.T) {
 	f.expectPlan(900*time.Millisecond, 1200*time.Millisecond, "a", "c")
 }
 
+func TestSilentMemberHasTheLongestTimeoutWhileTheChainCommits(t *testing.T) {
+	f := newFixture(t, "a", "a", "b", "c")
+	f.state.FailureTimeout = time.Second
+	f.expectNoPlan(2 * cluster.MaxFailureTimeout)
+	f.silent = []string{"b"}
+	for range cluster.MaxFailureTimeout/step - 1 {
+		f.state.CommitTime = f.now
+		f.expectNoPlan(step)
+	}
+	f.expectPlan(0, step, "a", "c")
+}
+
 func TestStoppedProcessIsRemovedAtOnce(t *testing.T) {
 	f := newFixture(t, "a", "a", "b", "c")
 	f.expectNoPlan(2 * time.Second)

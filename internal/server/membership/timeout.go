@@ -44,8 +44,12 @@ func (m *Monitor) ScaleInterval(interval time.Duration) time.Duration {
 }
 
 // hasTimedOut reports whether a member has not answered for the failure timeout. Replies are a round trip further apart than requests.
-func (m *Monitor) hasTimedOut(o *observation) bool {
+// A commit shows that every member ran at commitTime, so an overload that only delays heartbeats has the longest timeout.
+func (m *Monitor) hasTimedOut(o *observation, commitTime time.Time) bool {
 	silence := min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt))
+	if silence < cluster.MaxFailureTimeout && !commitTime.IsZero() {
+		silence = min(silence, m.MeasureSince(commitTime))
+	}
 	if m.isRecent(m.shortenedAt, cluster.MaxFailureTimeout) && o.lastReply.Before(m.shortenedAt) {
 		return silence >= cluster.DefaultFailureTimeout
 	}

@@ -10,6 +10,8 @@ import (
 type Timing struct {
 	// PendingSince is when the watermark last moved while batches wait for it, or zero.
 	PendingSince time.Time
+	// CommitTime is when the watermark last moved, or zero.
+	CommitTime time.Time
 	// CommitLatencySum is the total time from acceptance to commit of CommitCount batches.
 	CommitLatencySum time.Duration
 	CommitCount      uint64

@@ -224,7 +224,7 @@ func (r *Replica) releaseCommitted() batcher.Receipts {
 		r.timing.CommitCount++
 	}
 	r.window = slices.Delete(r.window, 0, count)
-	r.timing.PendingSince = now
+	r.timing.PendingSince, r.timing.CommitTime = now, now
 	if len(r.window) == 0 {
 		r.timing.PendingSince = time.Time{}
 	}
