@@ -31,6 +31,8 @@ const (
 	minCPUTestDuration, maxCPUTestDuration = 100 * time.Millisecond, time.Second
 	// A test keeps a core busy. So the interval between two doubles while timers stay late and no member is suspected.
 	minCPUTestInterval, maxCPUTestInterval = 500 * time.Millisecond, 16 * time.Second
+	// suspicionTestInterval applies while a member is suspected, and overloadTestInterval once another is as starved as this one.
+	suspicionTestInterval, overloadTestInterval = time.Second, 8 * time.Second
 	// A starved server outside the epoch repeats its test after probationTestInterval.
 	probationTestInterval = 4 * time.Second
 	// A stale result of a starved server would protect a slow one, so it expires sooner.
@@ -83,12 +85,15 @@ func (m *Monitor) StartCPUTest() (duration time.Duration, isDue bool) {
 	if !m.isRecent(t.lateAt, 2*lateTimerLifetime) {
 		t.backoff = 0
 	}
+	if own := &m.findObservation(m.name).cpu; t.backoff > 0 && isStarved(t.availability) && own.isComplete && !own.isSuspected() {
+		t.backoff = max(t.backoff, overloadTestInterval)
+	}
 	isDue = isLate && !m.isRecent(t.endedAt, t.backoff)
 	for name, o := range m.observations {
 		switch {
 		case !o.cpu.isSuspected() || !m.isRecent(o.lastReply, cluster.MaxFailureTimeout):
 		case m.isMember(name) && o.cpu.slowTime < maxSlowTimeFactor*m.failureTimeout:
-			isDue = isDue || !m.isRecent(t.endedAt, m.ScaleInterval(minCPUTestInterval))
+			isDue = isDue || !m.isRecent(t.endedAt, m.ScaleInterval(suspicionTestInterval))
 		case name == m.name:
 			// An idle process may have no late timer although it is still starved.
 			isDue = isDue || !m.isRecent(t.endedAt, probationTestInterval)
@@ -99,7 +104,7 @@ func (m *Monitor) StartCPUTest() (duration time.Duration, isDue bool) {
 	if t.isTesting || !isDue {
 		return 0, false
 	}
-	t.isTesting, t.backoff = true, min(max(2*t.backoff, m.ScaleInterval(minCPUTestInterval)), maxCPUTestInterval)
+	t.isTesting, t.backoff = true, min(max(2*t.backoff, minCPUTestInterval), maxCPUTestInterval)
 	if !isLate {
 		return minCPUTestDuration, true
 	}

@@ -107,6 +107,14 @@ func TestCPUIsTestedOnlyAfterRepeatedDelaysAndThenLessOften(t *testing.T) {
 	}
 }
 
+func TestEquallyStarvedMembersRarelyTestThemselves(t *testing.T) {
+	f := newFixture(t, "a", "a", "b", "c")
+	f.setCPUAvailabilities(0.1, 0.1, 0.1)
+	if actual := f.countCPUTests(overloadTestInterval, minTimerLateness, 0.1); actual != 1 {
+		t.Errorf("%d tests, expected 1", actual)
+	}
+}
+
 func TestStarvedPeerMakesAPunctualMemberTestItself(t *testing.T) {
 	f := newFixture(t, "b", "a", "b", "c")
 	f.setCPUAvailabilities(0.1, 0, 0)
