@@ -42,7 +42,7 @@ var openBugs = []bug{
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "seal-2", script: "seal_long_round_trips_delay_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
-	{id: "history-1", script: "history_backlog_keeps_slow_tail", isSlow: true, needs: "nft tc"},
+	{id: "history-1", script: "history_backlog_keeps_slow_middle", isSlow: true, needs: "nft tc"},
 	{id: "history-2", script: "history_read_only_log_disks_churn_epochs", isSlow: true, needs: "loop"},
 	{id: "trace-1", script: "trace_nearly_full_log_disk_delays_appends", isSlow: true, needs: "loop"},
 	{id: "migrate-2", script: "migrate_failed_archive_disk_fills_chain", isSlow: true, needs: "loop"},

@@ -34,6 +34,15 @@ var _ = registerMutants([]mutant{
 	{"P5", "A slow member leaves a lone one behind", testID{"internal/server/membership", "TestStarvedMemberStaysIfOnlyOneOtherServerAnswers"}, []edit{
 		{"server/membership/slow.go", "!m.hasLinkedPair(others)", "len(others) == 0"},
 	}},
+	{"P5", "A tail is removed although the first link is as busy", testID{"internal/server/membership", "TestTailIsRemovedOnlyIfItsLinkAloneIsBusyAndDelaysCommits"}, []edit{
+		{"server/membership/transfer.go", "for index := 1; isLagging &&", "for index := last; isLagging &&"},
+	}},
+	{"P5", "A tail with a slow link stays while each batch commits in time", testID{"test/rules", "TestP5TailThatDelaysABurstOfSmallerBatchesIsRemoved"}, []edit{
+		{"server/membership/transfer.go", " || t.tailLag >= tailLagTimeout", ""},
+	}},
+	{"P5", "A takeover keeps the member that another has found slow", testID{"internal/server/membership", "TestProposalOmitsAMemberThatAnotherHasFoundSlow"}, []edit{
+		{"server/membership/slow.go", "= heartbeat.SlowMember, heartbeat.ChangeReason", "= \"\", heartbeat.ChangeReason"},
+	}},
 	{"P5", "CPU tests do not back off", testID{"internal/server/membership", "TestCPUIsTestedOnlyAfterRepeatedDelaysAndThenLessOften"}, []edit{
 		{"server/membership/slow.go", "max(2*t.backoff,", "max(t.backoff,"},
 	}},

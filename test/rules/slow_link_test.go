@@ -84,6 +84,17 @@ func TestP5TailThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	})
 }
 
+func TestP5TailThatDelaysABurstOfSmallerBatchesIsRemoved(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		limitLinks(s.c)
+		for range 60 {
+			s.sendWrite(s.newAppend(strings.Repeat("L", slowLinkBytesPerSecond/2)))
+		}
+		s.expectRemoval(s.c)
+	})
+}
+
 // expectRemoval checks that epoch 2 omits only member, and takes an append within recoveryLimit.
 func (s *script) expectRemoval(member *machine) {
 	s.Helper()

@@ -136,10 +136,11 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	state.MapFormat = snapshot.Map.SelectFormat()
 	state.IsWaiverDue = len(m.ListWaiverChanges(view.History)) > 0
 	if view.IsServing() {
+		state.ArrivedBytes = view.Replica.MeasureArrivedBytes()
 		progress := view.Replica.Progress()
+		state.HasPartialBatch = state.ArrivedBytes > progress.Received
 		state.CommitPendingSince, state.CommitTime = progress.PendingSince, progress.CommitTime
 		state.ReceiptPendingSince = view.Replica.FindOldestPendingTime()
-		state.ArrivedBytes = view.Replica.MeasureArrivedBytes()
 	}
 
 	m.mutex.Lock()

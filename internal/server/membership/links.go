@@ -70,6 +70,7 @@ func (m *Monitor) StartLinkTest(name string) bool {
 		return false
 	}
 	isInDoubt := link.verifiedAt.IsZero() || !m.isMember(m.name) || !m.isMember(name) || peer.AcceptIdleTime >= acceptTestDelay ||
+		m.transfer.tailLag >= linkTestInterval ||
 		slices.ContainsFunc(m.listMemberHeartbeats(), func(heartbeat protocol.Heartbeat) bool {
 			return heartbeat.Epoch != m.projection.ID() || heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
 		})

@@ -68,8 +68,10 @@ type Monitor struct {
 	spareFailureTimes map[string]time.Time
 	transfer          transferState
 	cpuTest           cpuTestState
-	// slowMember is the member that the last Decide omitted as slow, or "".
-	slowMember string
+	// slowMember is the member that the last Decide omitted as slow, or "". slowReason says why.
+	slowMember, slowReason string
+	// isSlowMemberOwn is false if that is another member's finding.
+	isSlowMemberOwn bool
 
 	// failureTimeout last decreased at shortenedAt. It is at least the default until budgetRenewalTime.
 	failureTimeout                 time.Duration
@@ -107,7 +109,7 @@ func (m *Monitor) IsStable() bool {
 	return m.dueSince.IsZero() && m.isMember(m.name) && !m.isRecent(m.cpuTest.lateAt, lateTimerLifetime) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
 		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
 		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowDiskLatency || m.findObservation(member.Name).cpu.isSuspected() ||
-			heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
+			heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval || heartbeat.ReceiptStall >= minTailLagStall
 	})
 }
 
@@ -125,6 +127,11 @@ func (m *Monitor) AddEpochState(heartbeat *protocol.Heartbeat) {
 	if heartbeat.Epoch == m.projection.ID() {
 		heartbeat.ChangeReason, heartbeat.CommitStall = m.changeReason, m.commitStall
 		heartbeat.IsReceiving, heartbeat.ReceiptStall = m.transfer.isReceiving, m.transfer.receiptStall
+		heartbeat.HasPartialBatch = new(m.transfer.hasPartialBatch)
+		// A server blames its own link when its tests identify no other.
+		if m.isSlowMemberOwn && m.slowMember != m.name {
+			heartbeat.SlowMember = m.slowMember
+		}
 	}
 }
 

@@ -62,7 +62,8 @@ type State struct {
 	// On the head, that is the arrival of its earliest write.
 	ReceiptPendingSince time.Time
 	// ArrivedBytes is how much of the epoch's log has reached this member, including a part of a batch.
-	ArrivedBytes uint64
+	ArrivedBytes    uint64
+	HasPartialBatch bool
 }
 
 // Plan is an epoch change that this server should propose now.
@@ -96,7 +97,7 @@ func (m *Monitor) Decide(state State) *Plan {
 	}
 	m.observeTransfer(state, plan.Reporters)
 	// A slow member is treated as silent, since it would delay the seal too.
-	m.slowMember = m.findSlowMember(state.Chain, plan.Reporters)
+	m.selectSlowMember(state.Chain, plan.Reporters)
 	plan.Reporters = slices.DeleteFunc(plan.Reporters, func(name string) bool { return name == m.slowMember })
 	var isDeferring bool
 	plan.Members, isDeferring = m.selectMembers(state.Chain, plan.Reporters)
@@ -335,7 +336,7 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 	case m.MeasureSince(state.SealedAt) >= sealedTimeout:
 		return m.name + " was sealed and no epoch followed"
 	case m.slowMember != "":
-		return fmt.Sprintf("the %s of %s is much slower than its peers'", m.findSlowResource(m.slowMember), m.slowMember)
+		return m.slowReason
 	case m.MeasureSince(state.CommitPendingSince) >= commitTimeout && !m.isCommitAwaitingTransfer():
 		return fmt.Sprintf("nothing was committed for %v", commitTimeout)
 	case !m.projection.IsWritable() && len(plan.Members) >= 2:

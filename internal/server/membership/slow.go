@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -171,17 +172,28 @@ func (m *Monitor) findSlowResource(name string) string {
 
 func (m *Monitor) isSlow(name string) bool { return m.findSlowResource(name) != "" }
 
-// findSlowMember returns a slow member that two other servers in usable can do without, or "".
-func (m *Monitor) findSlowMember(chain *cluster.Chain, usable []string) string {
-	index := slices.IndexFunc(usable, func(name string) bool { return m.isMember(name) && m.isSlow(name) })
-	if index < 0 {
-		return ""
+// selectSlowMember sets slowMember to a slow member that two other servers in usable can do without. The members' timers
+// differ, so it follows another's finding if it has none. Its takeover of that one's proposal would otherwise keep the slow member.
+func (m *Monitor) selectSlowMember(chain *cluster.Chain, usable []string) {
+	m.slowMember, m.isSlowMemberOwn = "", false
+	if index := slices.IndexFunc(usable, func(name string) bool { return m.isMember(name) && m.isSlow(name) }); index >= 0 {
+		m.slowMember, m.isSlowMemberOwn = usable[index], true
+		m.slowReason = fmt.Sprintf("the %s of %s is much slower than its peers'", m.findSlowResource(m.slowMember), m.slowMember)
+	}
+	for _, member := range m.listMembers() {
+		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
+		if m.slowMember == "" && isAnswering && member.Name != m.name && heartbeat.Epoch == m.projection.ID() {
+			m.slowMember, m.slowReason = heartbeat.SlowMember, heartbeat.ChangeReason
+		}
+	}
+	if m.slowMember == "" {
+		return
 	}
 	others := slices.DeleteFunc(slices.Clone(usable), func(name string) bool {
-		return m.isSlow(name) || m.findObservation(name).heartbeat.IsLogUnwritable || chain.FindServer(name).State == cluster.ServerDrained && !m.isMember(name)
+		isDrained := chain.FindServer(name).State == cluster.ServerDrained && !m.isMember(name)
+		return name == m.slowMember || m.isSlow(name) || m.findObservation(name).heartbeat.IsLogUnwritable || isDrained
 	})
 	if !m.hasLinkedPair(others) {
-		return ""
+		m.slowMember = ""
 	}
-	return usable[index]
 }

@@ -30,6 +30,20 @@ func TestStarvedMemberIsRemovedWithoutItsReportAndStaysOutUntilItRecovers(t *tes
 	f.expectPlan(minimumProbation, 15*time.Second, "a", "b", "c")
 }
 
+func TestProposalOmitsAMemberThatAnotherHasFoundSlow(t *testing.T) {
+	f := newFixture(t, "a", "a", "b", "c")
+	f.adjust = func(heartbeat *protocol.Heartbeat) {
+		if heartbeat.Name == "b" {
+			heartbeat.SlowMember, heartbeat.ChangeReason = "c", "the link of c is slow"
+		}
+	}
+	f.expectPlan(0, 2*time.Second, "a", "b")
+	own := protocol.Heartbeat{Epoch: f.state.History.Latest().ID()}
+	if f.monitor.AddEpochState(&own); own.SlowMember != "" {
+		t.Errorf("slow_member = %q, expected none, since the finding is not this server's", own.SlowMember)
+	}
+}
+
 func TestStarvedServerIsNotAdmitted(t *testing.T) {
 	f := newFixture(t, "b", "b", "c")
 	f.state.FailureTimeout = cluster.MaxFailureTimeout

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // A large batch on a slow link commits late although nothing has failed. If two members can do
 // without that link, they do so after commitTimeout. Otherwise the epoch lasts while bytes arrive.
 // A receipt can also wait that long behind several batches that each commit sooner. All links may be equally slow, so a
-// member is then removed only if link tests identify it, or if it is the last and has lagged behind the middle one for removalTimeout.
+// member is then removed only if link tests identify it, or if the last link is busy while the others are idle.
 
 const (
 	// arrivalTimeout is how long the arrival of bytes shows that a batch is in transfer.
@@ -20,6 +22,10 @@ const (
 	// One direction of a test takes 13 ms at 10 Mbit/s.
 	slowLinkTestDuration = 10 * time.Millisecond
 	slowLinkFactor       = 4
+	// The last link lags while it alone carries a batch, and its sender's oldest has waited minTailLagStall.
+	// It is slow once it has lagged for tailLagTimeout more than slowLinkFactor-1 times the remaining time.
+	minTailLagStall = 200 * time.Millisecond
+	tailLagTimeout  = 8 * time.Second
 )
 
 // transferState is what a monitor knows about the batches in transfer in the current epoch.
@@ -27,18 +33,17 @@ type transferState struct {
 	// arrivedBytes is the highest State.ArrivedBytes, so a batch that is sent again is no progress.
 	arrivedBytes uint64
 	arrivedAt    time.Time
-	// isReceiving and receiptStall are as in protocol.Heartbeat.
-	isReceiving  bool
-	receiptStall time.Duration
+	// These are as in protocol.Heartbeat.
+	isReceiving, hasPartialBatch bool
+	receiptStall                 time.Duration
 	// slowReceiverIndex is the member at the end of the link that delays the commits. One last waited for it at slowReceiverAt.
 	slowReceiverIndex int
 	slowReceiverAt    time.Time
 	// delayedAt is the last time at which a commit had waited for a transfer for linkTestInterval.
 	delayedAt time.Time
-	// tailLagSince is since when the delayed batches have been on the first two members, or zero.
-	tailLagSince time.Time
-	// wasMiddleSlow is true once a commit has waited for a transfer to the middle member, or link tests have blamed it.
-	wasMiddleSlow bool
+	// tailLag rises while the last link lags, and falls otherwise. It is as of observedAt.
+	tailLag    time.Duration
+	observedAt time.Time
 	// bottleneck is the member that the next epoch omits for a slow transfer, or "".
 	bottleneck string
 }
@@ -50,23 +55,26 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 		t.arrivedBytes, t.arrivedAt = state.ArrivedBytes, m.now
 	}
 	t.isReceiving = state.CommitPendingSince.IsZero() && m.isRecent(t.arrivedAt, arrivalTimeout)
+	t.hasPartialBatch = state.HasPartialBatch && m.isRecent(t.arrivedAt, arrivalTimeout)
 	t.receiptStall, t.bottleneck = m.MeasureSince(state.ReceiptPendingSince), ""
 
 	var stall, receiptStall time.Duration
 	receiverIndex := -1
-	for _, heartbeat := range m.listMemberHeartbeats() {
-		if heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing {
-			continue
-		}
+	heartbeats := slices.DeleteFunc(m.listMemberHeartbeats(), func(heartbeat protocol.Heartbeat) bool {
+		return heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing
+	})
+	for _, heartbeat := range heartbeats {
 		stall, receiptStall = max(stall, heartbeat.CommitStall), max(receiptStall, heartbeat.ReceiptStall)
 		if heartbeat.IsReceiving && receiverIndex < 0 {
 			receiverIndex = m.projection.FindMember(heartbeat.Name)
 		}
 	}
-	if receiverIndex < 1 || stall < linkTestInterval {
+	m.observeTailLag(heartbeats)
+	if t.tailLag >= linkTestInterval {
+		receiverIndex = len(m.projection.Members) - 1
+	} else if receiverIndex < 1 || stall < linkTestInterval {
 		return
 	}
-	m.observeTailLag(receiverIndex)
 	// A batch that has passed a slow link is briefly in transfer on the next one.
 	if receiverIndex == t.slowReceiverIndex || !m.isRecent(t.slowReceiverAt, removalTimeout) {
 		t.slowReceiverIndex, t.slowReceiverAt = receiverIndex, m.now
@@ -75,7 +83,7 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 	sender, receiver := m.projection.Members[t.slowReceiverIndex-1].Name, m.projection.Members[t.slowReceiverIndex].Name
 	suspect, isMeasured := m.selectSuspect(sender, receiver)
 	others := slices.DeleteFunc(slices.Clone(usable), func(name string) bool { return name == suspect || !m.isMember(name) })
-	isDelayingReceipts := receiptStall >= commitTimeout && (isMeasured || m.MeasureSince(t.tailLagSince) >= removalTimeout)
+	isDelayingReceipts := receiptStall >= commitTimeout && isMeasured || t.tailLag >= tailLagTimeout
 	if (stall >= commitTimeout || isDelayingReceipts) && m.hasLinkedPair(others) {
 		t.bottleneck = suspect
 		// The proposer may suspect the other end.
@@ -84,14 +92,19 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 	}
 }
 
-// observeTailLag updates tailLagSince on the head, while a commit waits for a transfer to the member at receiverIndex.
-func (m *Monitor) observeTailLag(receiverIndex int) {
-	t, members := &m.transfer, m.projection.Members
-	if m.name != members[0].Name {
-		return
+// observeTailLag updates tailLag from the heartbeats of the serving members, in chain order.
+func (m *Monitor) observeTailLag(heartbeats []protocol.Heartbeat) {
+	t, last := &m.transfer, len(heartbeats)-1
+	isLagging := last >= 2 && len(heartbeats) == len(m.projection.Members) && heartbeats[last-1].ReceiptStall >= minTailLagStall
+	for index := 1; isLagging && index <= last; index++ {
+		isLagging = heartbeats[index].HasPartialBatch != nil && *heartbeats[index].HasPartialBatch == (index == last)
 	}
-	t.wasMiddleSlow = t.wasMiddleSlow || receiverIndex == 1 || m.isLinkSlower(members[1].Name, members[len(members)-1].Name)
-	m.runTimer(&t.tailLagSince, !t.wasMiddleSlow && m.isCommitAwaitingTransfer())
+	if elapsed := m.MeasureSince(t.observedAt); isLagging {
+		t.tailLag = min(t.tailLag+elapsed, commitTimeout)
+	} else {
+		t.tailLag = max(t.tailLag-(slowLinkFactor-1)*elapsed, 0)
+	}
+	t.observedAt = m.now
 }
 
 // selectSuspect returns the end of a slow link that the next epoch should omit, and whether this server's link tests identify it.

@@ -5,33 +5,40 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-func TestTailLagCountsOnlyBehindAFastMiddleMember(t *testing.T) {
+func TestTailIsRemovedOnlyIfItsLinkAloneIsBusyAndDelaysCommits(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		firstReceiverIndex           int
-		middleTestDuration, expected time.Duration
+		// The middle member has a partial batch in one of middlePeriod steps. Zero is a server of 2f5e6884.
+		middlePeriod    int
+		stall           time.Duration
+		expectedMembers []string
 	}{
-		"fast middle member":             {2, 0, removalTimeout},
-		"slow transfer to middle member": {1, 0, 0},
-		"slow test of middle member":     {2, time.Second, 0},
+		"fast first link":      {50, minTailLagStall, []string{"a", "b"}},
+		"equal links":          {1, time.Second, nil},
+		"slightly slower link": {3, time.Second, nil},
+		"prompt commits":       {50, minTailLagStall - 1, nil},
+		"first link not known": {0, time.Second, nil},
 	} {
-		m := NewMonitor("a", time.Unix(1, 0))
-		m.projection = cluster.NewProjection(cluster.Configuration{Epoch: 1, Members: []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
-		observeDelay := func(receiverIndex int, middleTestDuration time.Duration) {
-			m.transfer.delayedAt, m.findObservation("b").link.passedDuration = m.now, middleTestDuration
-			m.observeTailLag(receiverIndex)
-		}
-		observeDelay(testCase.firstReceiverIndex, testCase.middleTestDuration)
-		for range 10 {
-			m.Tick(m.now.Add(removalTimeout / 10))
-			observeDelay(2, 0)
-		}
-		if actual := m.MeasureSince(m.transfer.tailLagSince); actual != testCase.expected {
-			t.Errorf("%s: lag = %v, expected %v", name, actual, testCase.expected)
-		}
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "a", serverNames...)
+			stepCount := 0
+			f.adjust = func(heartbeat *protocol.Heartbeat) {
+				heartbeat.ReceiptStall = testCase.stall
+				if heartbeat.Name == "c" {
+					heartbeat.HasPartialBatch = new(true)
+					stepCount++
+				} else if testCase.middlePeriod > 0 {
+					heartbeat.HasPartialBatch = new(stepCount%testCase.middlePeriod == 0)
+				}
+			}
+			if testCase.expectedMembers == nil {
+				f.expectNoPlan(time.Minute)
+			} else {
+				f.expectPlan(tailLagTimeout, commitTimeout, testCase.expectedMembers...)
+			}
+		})
 	}
 }
 

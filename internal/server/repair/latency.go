@@ -14,9 +14,9 @@ type appendTotals struct {
 	headName    string
 	incarnation uint64
 	// epoch is the latest that the head knows.
-	epoch uint64
-	count       uint64
-	latencySum  time.Duration
+	epoch      uint64
+	count      uint64
+	latencySum time.Duration
 }
 
 // computeMeanLatencySince returns zero if no write has ended since earlier.

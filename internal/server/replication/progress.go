@@ -19,7 +19,7 @@ type Timing struct {
 
 // Progress is a snapshot of a replica's offsets and timing.
 type Progress struct {
-	Durable, Watermark uint64
+	Received, Durable, Watermark uint64
 	Timing
 }
 
@@ -30,7 +30,7 @@ func (r *Replica) Watermark() uint64 { return r.watermark.Load() }
 func (r *Replica) Progress() Progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return Progress{r.state.Durable(), r.state.Watermark(), r.timing}
+	return Progress{r.state.Received(), r.state.Durable(), r.state.Watermark(), r.timing}
 }
 
 // MeasureArrivedBytes returns about how much of the log has arrived, including parts of the next batches.

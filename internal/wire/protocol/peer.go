@@ -44,6 +44,8 @@ type Heartbeat struct {
 	AcceptIdleTime time.Duration `json:"accept_idle_time,omitempty"`
 	// ChangeReason is why this member needs a successor to Epoch, whether or not it can propose one.
 	ChangeReason string `json:"change_reason,omitempty"`
+	// SlowMember is the member that this one has itself found too slow to stay.
+	SlowMember string `json:"slow_member,omitempty"`
 	// CommitStall is how long batches of Epoch have waited for Watermark to move.
 	CommitStall time.Duration `json:"commit_stall,omitempty"`
 	// ReceiptStall is the age of this member's oldest batch that awaits its commit or its receipts.
@@ -52,6 +54,8 @@ type Heartbeat struct {
 	// IsFetching is true while the source of a fill is sending.
 	IsReceiving bool `json:"is_receiving,omitempty"`
 	IsFetching  bool `json:"is_fetching,omitempty"`
+	// HasPartialBatch is true if a part of a batch has recently arrived, and the rest has not. It is nil from 2f5e6884.
+	HasPartialBatch *bool `json:"has_partial_batch,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
 	// CPUAvailability is the recent fraction of the time in which the process could run, or zero if it has not measured that.
