@@ -13,14 +13,12 @@ import (
 
 const (
 	// An attempt is late once it has taken minLateAge, and lateAgeMultiple times what another chain would.
-	// A small one also needs a probe of its own head that shows minLateProbeDelay.
+	// A small one also needs a probe of its own head that shows starvation or minLateQueueDelay.
 	minLateAge        = 400 * time.Millisecond
 	lateAgeMultiple   = 3
-	minLateProbeDelay = 100 * time.Millisecond
+	minLateQueueDelay = 100 * time.Millisecond
 	// It must also have taken peakLatencyMultiple times the other chain's recent peak, since a head does not see the backlog in its sockets.
 	peakLatencyMultiple = 2
-	// A probe that took maxLateProbeDuration may have waited for a pause that has ended, so it is repeated.
-	maxLateProbeDuration = time.Second
 	// A probe's answer predicts the latency for delayLifetimeMultiple times the delay that it shows, and at least for minLateAge.
 	delayLifetimeMultiple = 4
 	// latencyLifetime is how long a receipt predicts the latency.
@@ -64,7 +62,8 @@ func (f *failover) leaveIfLate(now time.Time) (wakeTime time.Time) {
 	return now.Add(maxWait)
 }
 
-// isHeadLate reports whether call is late for this client, and the probes of its head show that other writes are too.
+// isHeadLate reports whether call is late for this client, and its head reports a cause. A delay in the network or behind this client's
+// own backlog is none: the write would arrive before its cancellation, and an overload would get copies to store as well.
 // Receipts suppress the usual probes, so it sends one unless it has a recent answer, and notifies watcher when that ends.
 // The caller holds mutex.
 func (r *router) isHeadLate(chain *chainView, call pooledCall, now time.Time, watcher platform.Signal) bool {
@@ -72,12 +71,16 @@ func (r *router) isHeadLate(chain *chainView, call pooledCall, now time.Time, wa
 		return false
 	}
 	state := &chain.load.probes[roleHead]
-	if state.predictsLatency(call.conn.address, now) && state.answerTime.Sub(state.sendTime) < maxLateProbeDuration {
-		return state.measureDelay() >= minLateProbeDelay
+	isLate := state.load != nil && state.address == call.conn.address &&
+		(state.load.IsStarved || state.load.QueueDelay >= minLateQueueDelay && !chain.smallWindow.hasWaiters())
+	if isLate && state.predictsLatency(call.conn.address, now) {
+		return true
 	}
-	r.probeServer(chain, roleHead, call.conn.address)
-	state.addWatcher(watcher)
-	return state.pending.Call != nil && now.Sub(state.pending.sendTime) >= minLateProbeDelay
+	if state.address != call.conn.address || now.Sub(state.answerTime).Abs() >= max(minLateAge/2, state.computeBackoff()) {
+		r.probeServer(chain, roleHead, call.conn.address)
+		state.addWatcher(watcher)
+	}
+	return isLate && now.Sub(state.answerTime).Abs() < latencyLifetime
 }
 
 func (s *probeState) predictsLatency(address string, now time.Time) bool {
@@ -123,6 +126,12 @@ func (f *failover) findFasterChain(age time.Duration, now time.Time) (index int)
 		}
 	}
 	return -1
+}
+
+func (w *sendWindow) hasWaiters() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.waiters) > 0
 }
 
 // predictLatency returns the latency of a write of sizeBytes, or zero if no write has advanced within latencyLifetime.

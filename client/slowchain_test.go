@@ -38,6 +38,22 @@ func TestAppendsLeaveAChainThatAnswersFarLaterThanAnother(t *testing.T) {
 	})
 }
 
+func TestLateAppendMovesOnlyIfItsHeadReportsACause(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+			home := m.warmUp(c)
+			m.chains[home].load = &protocol.Load{IsStarved: isStarved}
+			m.chains[home].intercept = interceptWrites(func() error {
+				m.scheduler.Sleep(2 * time.Second)
+				return nil
+			})
+			if chain, _ := m.appendText(c, "camera", "frame"); (chain != home) != isStarved {
+				t.Errorf("is_starved=%t: receipt from chain %d, whereas the first choice is %d", isStarved, chain, home)
+			}
+		})
+	}
+}
+
 func TestAppendsStayWhileEveryChainIsSlow(t *testing.T) {
 	runMockWithLoad(t, 3, func(m *mockCluster, c *Client) {
 		m.warmUp(c)

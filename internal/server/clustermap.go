@@ -24,6 +24,7 @@ func (s *Server) handleTopology(session *session, request *transport.Request, to
 
 func (s *Server) describeTopology(principal access.Principal, topology protocol.TopologyRequest) protocol.TopologyResponse {
 	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad()), ConnectionCount: s.transport.ConnectionCount()}
+	response.Load.IsStarved = s.manager.HasLateTimer()
 	if projection := s.epochs.View().Projection; projection.ID().Number > topology.KnownEpoch {
 		response.Projection = projection
 	}

@@ -58,6 +58,9 @@ var _ = registerMutants([]mutant{
 	{"P5", "A stalled append moves to a chain that was as slow a moment ago", testID{"client", "TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo"}, []edit{
 		{"../client/router.go", "case !suspected.isSilent && age <", "case false && age <"},
 	}},
+	{"P5", "An append waits for a starved head", testID{"client", "TestLateAppendMovesOnlyIfItsHeadReportsACause"}, []edit{
+		{"../client/slowchain.go", "state.load.IsStarved ||", "false ||"},
+	}},
 	{"P5", "A large append waits for a slow chain", testID{"client", "TestConcurrentLargeAppendsLeaveASlowChain"}, []edit{
 		{"../client/slowchain.go", "latency == 0 ||", "latency >= 0 ||"},
 	}},

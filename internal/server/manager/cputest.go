@@ -24,8 +24,12 @@ func (m *Manager) waitForSignal(signal platform.Signal, interval time.Duration) 
 	defer m.mutex.Unlock()
 	m.monitor.Tick(m.Runtime.Now())
 	m.monitor.RecordTimer(start, interval)
+	m.hasLateTimer.Store(m.monitor.HasLateTimer())
 	return isNotified
 }
+
+// HasLateTimer reports whether a timer of this process has recently been late. It does not block.
+func (m *Manager) HasLateTimer() bool { return m.hasLateTimer.Load() }
 
 // findCPUTester returns nil in the simulation, whose tasks take no time.
 func (m *Manager) findCPUTester() platform.CPUTester {

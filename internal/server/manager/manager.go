@@ -41,6 +41,7 @@ type Manager struct {
 	probes             stats.DiskTimer
 	ownSpaceLevel      atomic.Uint32
 	isRefusingForwards atomic.Bool
+	hasLateTimer       atomic.Bool
 	ownIngestLimit     atomic.Pointer[uint64]
 	// certificate is nil without TLS.
 	certificate atomic.Pointer[certificateState]

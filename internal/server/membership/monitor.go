@@ -106,7 +106,7 @@ func (m *Monitor) MeasureSince(start time.Time) time.Duration {
 // IsStable reports whether every member answers and no change is pending, so
 // that no timer of Decide is about to expire.
 func (m *Monitor) IsStable() bool {
-	return m.dueSince.IsZero() && m.isMember(m.name) && !m.isRecent(m.cpuTest.lateAt, lateTimerLifetime) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
+	return m.dueSince.IsZero() && m.isMember(m.name) && !m.HasLateTimer() && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
 		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
 		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowDiskLatency || m.findObservation(member.Name).cpu.isSuspected() ||
 			heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval || heartbeat.ReceiptStall >= minTailLagStall

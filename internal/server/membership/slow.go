@@ -78,6 +78,9 @@ func (m *Monitor) RecordTimer(start time.Time, interval time.Duration) {
 	t.lateAt = m.now
 }
 
+// HasLateTimer reports whether a timer of this process has recently been late.
+func (m *Monitor) HasLateTimer() bool { return m.isRecent(m.cpuTest.lateAt, lateTimerLifetime) }
+
 // StartCPUTest reports whether a test of this server's processor is due. If so, the caller runs it for duration
 // and calls FinishCPUTest. It follows Decide.
 func (m *Monitor) StartCPUTest() (duration time.Duration, isDue bool) {

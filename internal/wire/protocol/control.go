@@ -46,6 +46,8 @@ type Load struct {
 	IsStalled bool `json:"is_stalled,omitempty"`
 	// IsFull is true if a blob would get NoSpace.
 	IsFull bool `json:"is_full,omitempty"`
+	// IsStarved is true if a timer of the process has recently been late.
+	IsStarved bool `json:"is_starved,omitempty"`
 	// QueueDelay estimates how long a small write waits for its commit.
 	QueueDelay time.Duration `json:"queue_delay_ns,omitempty"`
 }
