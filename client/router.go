@@ -52,7 +52,8 @@ var avoidanceRules = [...]struct {
 	causeFailure:  {time.Second, false},
 	causeOverload: {200 * time.Millisecond, false},
 	causeFull:     {5 * time.Second, true},
-	causeLatency:  {2 * time.Second, false},
+	// A chain takes about that long to remove a slow member.
+	causeLatency: {4 * time.Second, false},
 }
 
 // router holds the state behind one client's placement decisions. It is safe for

@@ -93,3 +93,15 @@ The queue, for the kill with new clients, in two runs each on the busier machine
 
 A client whose server is silent and was removed long ago waits 1 s instead of 0.2 s, once. A member that is cut off from its chain delays a waiting client by 1 s, and one that drops
 connection attempts by 3 s. HTTP and S3 have no queue for handshakes.
+
+## The order after a pause of all servers
+
+An append that did not fit its client's window waited for one round at the head, and then for a second one behind newer appends.
+
+- **A write states when its call began**, and the head serves each token's oldest first. An age would miss the time in the sockets during the pause. A wrong clock counts for at most 8 s, and only within its token.
+  Giving the oldest of all tokens a share was rejected: a flooding client has the oldest.
+- **A small window doubles** instead of quadrupling, so less of a backlog is stuck at one head. In `TestBacklogOfAPauseDrainsEvenly` the slowest append of 16 seeds took 6.1 to 7.0 s, against 6.5 to 8.2 s.
+  Windows that grow with their oldest waiter's age gave 5.9 to 8.1 s, and earlier joins of further queues 6.5 to 8.4 s. Neither was kept.
+- **An append does not move to a chain that was as slow a moment ago.** Overloaded heads report stalls in turn. Such moves fell from about 4,500 to 400 per pause.
+
+The machine's capacity varied too much between runs to time the first change by itself.

@@ -25,12 +25,13 @@ Wrong at first:
 - **A factor of 4, and a timer that one equal result restarts.** With nine servers on one core, the slow one measured 0.03 to 0.44 and its peers 0.10 to 0.56, so it was never removed.
   The factor is 3, and the timer now runs backwards during an equal result.
 - **Fixed timer intervals.** A tick of 500 ms that starts when the process resumes ends 5 ms before a later resumption, every time. Intervals are now up to a quarter shorter at random.
+- **Tests whenever timers are late.** In an overload of nine servers on one core, 28 tests took about a tenth of it. A test now yields to other tasks, and equally starved members wait 8 s. That left 11.
 
 A process that runs for over 0.1 s at a time is tested for a third of its last delay. One that is stopped for 2 s at a time and then runs for over 1 s counts as pausing, and stays.
 
 ## Leaving a slow chain
 
-An attempt moves once it has taken 400 ms, its own head's probe shows 100 ms, and another head's probe predicts a third of its age. The chain is then avoided for 2 s, whatever receipts arrive.
+An attempt moves once it has taken 400 ms, its own head reports late timers or a queue of 100 ms, and another head's probe predicts a third of its age. The chain is then avoided for 4 s, whatever receipts arrive.
 A large blob compares with the client's recent receipts instead, and only if a copy would take under 0.5 s.
 
 | Version | Failure |
@@ -38,6 +39,7 @@ A large blob compares with the client's recent receipts instead, and only if a c
 | No probe of the own head | A single held request moved, and 65 of 9,900 appends were stored twice after a pause of all servers |
 | Compare the two probes instead of the age; the other chain's mean latency counts too | Stale values of 300 and 100 ms blocked the move for 0.9 s |
 | 250 ms, and only the other head's probe | After a pause of all servers at 90%, 7,500 of 75,000 appends moved and 2,000 were stored twice, against 340 without the rule. A head does not see the backlog in its sockets. Now the age must also be twice the other chain's recent peak: 500 moved, and 180 were stored twice |
+| Any probe of the own head that takes 100 ms | Behind a saturated link the write arrives before its cancellation. `surge links-150-full` stored 2.2 and 2.4% twice, against 0.05% without the rule and as built |
 | Large blobs by mean latency | On a slow client link, a blob was sent twice |
 
 ## The connections after a fail-over
