@@ -10,14 +10,36 @@ consecutive runs differ by 20%, so two variants ran there side by side. CPU is t
 
 ## Result
 
-Quiet, with the Go client, and together with the persist mark and the new log writer. The rows are from several VMs.
+Quiet, three rounds in turn. "Before" is `f4b15d34`. "After" also has the persist mark and the new log writer, and precedes the rule of [one lane below 200 MB/s](lanes.md#lanes-hurt-where-the-link-is-the-limit).
+NATS did not run beside them; it had 113,000/s of 4 KiB on another VM.
 
-| One chain on tmpfs | Before | After | Target |
-| --- | --- | --- | --- |
-| 4 KiB, 512 connections, thousands/s | 85, 88, 89 at 64 µs | 153, 156, 158 at 58 to 61 µs | 230 at 40 µs: **missed** |
-| Mixed, TLS, 512 connections, thousands/s | 39 at 181 µs | 83, 85, 86 at 165 to 173 µs | 100 µs: **missed** |
-| Mixed, TLS, 9,000 connections, thousands/s | 57, in 1.1 GiB | 81, 82, in 829 MiB | 75 first: met. 150: **missed** |
-| 8 MiB, TLS, MB/s | 711 | 1,810, 1,850 | 2,000: **missed** |
+| One chain on tmpfs | Before | After | After, `bench --bare` | Target |
+| --- | --- | --- | --- | --- |
+| 4 KiB, 512 connections, thousands/s | 88, 89, 90 | 151, 152, 160 | 148, 162, 171 | Twice NATS: **missed** |
+| Its CPU, µs | 64, 64, 63 | 64, 68, 66 | 68, 66, 63 | 40: **missed** |
+| Mixed, TLS, archive disks, 512 connections, thousands/s | 41, 43, 45 | 78, 86, 86 | 88, 89, 92 | |
+| Its CPU, µs | 177, 170, 169 | 178, 173, 169 | 175, 173, 164 | 100: **missed** |
+| Mixed, TLS, 9,000 connections, 6 s, thousands/s | 57 on another VM | 78, 83, 88 | 104, 108, 114 | 75: met. 150: **missed** |
+| Its peak memory, MiB | 1,100 there | 828 | 893, 910, 908 | 1,536: met |
+| Small appends' p99.9 at 45,000/s on those, with 8 MiB blobs and reads, ms | | | 49, 57, 64 | 50: **missed**. With 2,000 connections and no reads, 36 |
+| 8 MiB, TLS, MB/s | 717, 841, 892 | 1,723, 1,809, 1,744 | 1,758, 1,859, 1,867 | 2,000: **missed** |
+| Its CPU, ms | 63, 59, 58 | 77, 74, 73 | | |
+
+The other interfaces, by `writebench` without TLS, in single runs of 1 s. CPU is in parentheses.
+
+| | 256 writers of 3,000 bytes, thousands/s (µs) | 12 writers of 5 MB, MB/s (ms) |
+| --- | --- | --- |
+| Keyed append | 51 (122) to 73 (169) | 1,258 (26) to 2,156 (32) |
+| Object | 50 (122) to 76 (154) | 913 (25) to 1,769 (27) |
+| HTTP append | 46 (204) to 59 (218) | 1,115 (31) to 1,929 (46) |
+| HTTP object | 41 (276) to 53 (303) | 1,025 (36) to 1,773 (43) |
+| S3 | 43 (266) to 53 (307) | 954 (45) to 1,624 (51) |
+
+So every rate rose, by 23 to 120%, and no CPU per append fell at saturation. For large blobs it rose by a quarter, and for keyed appends by 39%. On 8 shared cores the rise is smaller.
+At equal rates, 8 MiB took 49.6 and 48.9 ms before and 53.2 and 53.3 after, side by side, and 51.0 and 48.8 in turn, with equal profiles. Keyed appends took 68 and 78 µs before, and 76 and 89 after.
+So the likely causes of the rest are the busier machine and the spare processors, which spin. That was not proven.
+
+At 7,500 mixed appends/s with TLS, the median rose from 1.6 to about 2.5 ms, and the CPU fell from about 230 to 130 µs (shared). Probably the commit record had cut the wait for a fuller batch short. That was left as it is.
 
 ## What each change gains
 
@@ -82,8 +104,12 @@ so 100 µs needs fewer passes over each byte, and no work on requests can reach 
 | A busy loop of idle priority on every processor, so that none halts | Quiet: 46,000 against 95,000/s. The kernel probably then wakes a thread on its waker's processor |
 | `sendto` for a single buffer | 0.3% of the head's profile |
 
+8 MiB blobs are probably bound by memory traffic, since each byte is moved about 20 times. Neither 8 lanes nor 7% less CPU with Reno raised their rate, but one copy less in the generator did, by 4%.
+
 Not built:
 
+- **Sealing the lanes' pieces with keys that TLS exports.** It needs no copy on either side, for an estimated 13% of a byte's cost. It would be an encrypted protocol of our own.
+- **Verifying each piece while it is in the cache.** CRC-64 is 4 to 8% of a server's CPU for 8 MiB, mostly for reading the batch again.
 - **Event loops.** They lost 20% in an earlier version of the product, and gained 6% with TLS in a bare prototype. The scheduler and the poller are 13% of the head here. The simulation could not run them.
 - **AES-GCM with VAES**, which Go lacks. It would need assembly of our own, for perhaps 15% of a byte's cost.
 - **Receiving a large blob in its batch's position.** That depends on the length of the file's name and offset, which are assigned later. The copy is 3% of the servers' CPU for 8 MiB.
