@@ -2,6 +2,7 @@ package iouring
 
 import (
 	"errors"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -81,8 +82,10 @@ func RunInOrder(operations []Operation) {
 	}
 	defer releaseRing(r)
 	// The kernel completes an operation on the thread that submitted it, so no other goroutine may block that thread.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if locksThread {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+	}
 	count, err := r.submit(operations)
 	recordRefusal(err)
 	r.collectResults(operations[:count])
@@ -117,3 +120,5 @@ func recordRefusal(err error) {
 		isForbidden.Store(true)
 	}
 }
+
+var locksThread = os.Getenv("EXP") != "nolock"
