@@ -60,12 +60,6 @@ func (f *directFile) WriteBuffers(buffers [][]byte, offset int64) error {
 }
 
 func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
-	if expMode != "" && !f.isInMemory {
-		if isDone, err := f.expWrite(buffers, offset, sumLengths(buffers)); isDone {
-			return true, err
-		}
-		return f.tryRingWrite(buffers, offset, true)
-	}
 	defer func() { f.latestSyncTime.Store(new(time.Now())) }()
 	if latest := f.latestSyncTime.Load(); latest != nil && time.Since(*latest) < backToBackGap {
 		return f.tryBlockingOverwrite(buffers, offset)

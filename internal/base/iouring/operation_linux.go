@@ -2,7 +2,6 @@ package iouring
 
 import (
 	"errors"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -82,10 +81,8 @@ func RunInOrder(operations []Operation) {
 	}
 	defer releaseRing(r)
 	// The kernel completes an operation on the thread that submitted it, so no other goroutine may block that thread.
-	if locksThread {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	count, err := r.submit(operations)
 	recordRefusal(err)
 	r.collectResults(operations[:count])
@@ -120,5 +117,3 @@ func recordRefusal(err error) {
 		isForbidden.Store(true)
 	}
 }
-
-var locksThread = os.Getenv("EXP") != "nolock"
