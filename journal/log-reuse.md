@@ -104,3 +104,4 @@ Three alternating runs on the idle VM's ext4 disk, with the same code:
 The median falls by 10 to 29%, which does not reach 0.6 ms for one client. The expected saving of CPU at low load did not appear.
 Saturated runs wrote the same bytes with and without, and differ within their spread. At low load the device takes 2.3 times the bytes while the files
 grow, and twice as many afterwards, which costs an SSD endurance. With archive disks, recycling replaces the zeros.
+Zeros were later [limited to small writes and hard disks](device-bytes.md).

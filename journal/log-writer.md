@@ -58,3 +58,53 @@ The restriction of io_uring to one disk had lost its reason when [the writing go
 With several log disks, a caller must be able to leave a write on a hung disk. That took two goroutines and a copy for each sync. Now the write and its sync are one
 call on one goroutine, which holds a reference to the batches' buffers. A long-lived goroutine per disk was not built: it needs the same two handovers, starting one
 takes under 1 µs, and a mark would wait behind the next batch.
+
+With TLS on one ext4 disk, against the commit before these changes and the indexing queue. Three runs each, side by side at 355 appends/s and alternating otherwise:
+
+| Layout and load | CPU per append before, µs | After |
+| --- | --- | --- |
+| 2 archive disks, 355 mixed/s | 848, 998, 944 | 854, 783, 741 |
+| 2 log disks, 355 mixed/s | 1,158, 1,176, 1,249 | 859, 936, 938 |
+| 2 log disks, mixed, 512 connections | 114, 113, 123 | 96, 101, 102 |
+
+The median at 355/s rose by 0.2 to 1.0 ms, from about 4.5, because io_uring passes each write through more threads. On an emulated hard log disk, `diskbench no-ssd` kept its rate, and its p50 and p99 did not rise.
+
+## How to submit a write
+
+A lone append waits for two writes on each member, the batch and its mark. Through io_uring each wakes up to five threads: a worker, one that takes over the processor, the submitter for the
+completion, the poller, and the submitter again. The commit "Try other ways to submit the log write" has these variants. One run at 355 mixed appends/s, all side by side:
+
+| Variant | CPU per append, µs | Switches per append | Verdict |
+| --- | --- | --- | --- |
+| Linux AIO, with a raw system call | 443 | 14 | A frozen filesystem would stop the process |
+| io_uring without a locked thread | 466 | 15 | [The completion can wait behind a hung disk](bugs/K15.md) |
+| Linux AIO | 495 | 20 | Safe, but a second mechanism for 7%, and only for overwrites |
+| io_uring | 531 | 23 | Kept for a write after a pause |
+| A blocking write that hands over its processor at once | 595 | 31 | It needs the runtime's private functions |
+| A blocking write with `RWF_DSYNC` | 662 | 36 | Chosen within 2 ms of the previous write |
+
+The blocking write costs the most at low load, because the server then keeps all processors. But its own thread gets the device's interrupt, so it is the fastest when somebody waits.
+One client with 4 KiB blobs, with real-time priority on the shared machine, in four alternating runs:
+
+| | p50, ms | Appends/s | CPU per append, µs |
+| --- | --- | --- | --- |
+| Always io_uring | 0.73, 0.64, 0.82, 0.57 | 613, 627, 458, 676 | 1,016, 905, 1,180, 750 |
+| Blocking when back to back | 0.52, 0.57, 0.43, 0.41 | 1,111, 1,189, 1,247, 1,444 | 925, 988, 644, 606 |
+
+A busy machine exaggerates the cost of each wake-up, so an idle one should gain less. An append after a pause of over 2 ms gains nothing.
+
+## The archiver
+
+On tmpfs it costs 1.9 ns per byte with 8 MiB blobs, and about 3 with 9,000 files. If it keeps up, that is 75 to 120 µs per mixed append on three servers, so **the target of 100 µs is missed with archive disks**.
+
+| Work, 8 MiB blobs | ns per byte | On a device |
+| --- | --- | --- |
+| The first pass reads and verifies the segments | 0.28 | The same, and pages of the cache |
+| The second pass reads, verifies and encodes | 0.35 | The same |
+| A copy for the detached write | 0.12 | Removed |
+| Writing the pack | about 0.55 | Direct |
+| Reading it back: the read, a copy for the detached call, checksums | about 0.33 | The last two |
+| Fingerprints of the recycled segments | 0.11 | The same |
+
+Allocating a pack in huge pages saved up to a tenth of the CPU, but nothing overlapped the allocation, and 5 packs took 8 to 11 s instead of 6. It was not kept.
+A first pass that reads only the metadata of cached segments could save 0.2. It was not built, because it would find a damaged payload only after most of a pack is written.

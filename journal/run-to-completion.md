@@ -94,7 +94,7 @@ Every 50 ms the server reads its CPU time. With less than a quarter of a core to
 - Anything else is a write linked to `fdatasync`. Before Linux 6.7, ext4 did not sync the size after a direct `RWF_DSYNC` write, and FUSE sends no sync for an asynchronous one.
 - tmpfs gets ordinary calls. The worker lowered mixed appends from 69,500–74,300/s to 61,100–63,500.
 - An asynchronous write can outlast a killed process and its directory lock. It keeps a lock on its file, for which recovery waits.
-- Only a server with one disk uses io_uring. Wrong guess: that the worker also completes the write. The submitting thread does, once it leaves its current
+- Only a server with one disk used io_uring, [until later](log-writer.md#several-disks). Wrong guess: that the worker also completes the write. The submitting thread does, once it leaves its current
   system call. If it had meanwhile begun to read from a hung archive disk, the live log stopped. A thread of its own would bring back the context switches.
 - If the kernel refuses io_uring, the server makes ordinary calls. That was checked under a seccomp filter.
 
