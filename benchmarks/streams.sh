@@ -72,7 +72,7 @@ slow_server() { for _ in {1..25}; do kill -STOP "$1"; sleep 0.27; kill -CONT "$1
 # Usage: measure_fault FUNCTION ROLE_INDEX
 measure_fault() {
   local name pid
-  run_bench --stream --profile 8m --prefix fault --rate "${FAULT_RATE:-150}" --duration 11s &
+  run_bench --stream --profile 8m --prefix fault --followers 1 --rate "${FAULT_RATE:-150}" --duration 11s &
   sleep 2
   # The chain that has most of the stream so far.
   name=$("$binary" files fault --json | jq -r 'max_by(.size).name')

@@ -50,6 +50,7 @@ type catOptions struct {
 	acceptsLoss bool
 	times       timerange.Range
 	start       encodedPosition
+	outages     outageReporter
 	// These are set by ReuseData and SplitFrames.
 	reusesData, splitsFrames bool
 	// memoryBlobs and depth are catMemoryBlobs and catDepth, or less.
@@ -63,6 +64,14 @@ func (o *catOptions) validate() error {
 		return protocol.Errorf(ErrInvalidArgument, "follow and until exclude each other, because a blob with an earlier time can always appear later")
 	}
 	return o.times.Validate()
+}
+
+// runRequests calls operation, and with Follow repeats it until an outage has ended.
+func (o *catOptions) runRequests(ctx context.Context, c *Client, operation func() error) error {
+	if o.isFollowing {
+		return o.outages.repeat(ctx, c, operation)
+	}
+	return operation()
 }
 
 // AppendedBetween selects the blobs with since <= Time < until. A zero time is no bound.
@@ -96,8 +105,13 @@ func LowMemory() CatOption {
 	}
 }
 
-// Follow makes Cat poll for new blobs. The iteration then ends only with an error,
-// which wraps the context's error once that has ended.
+// ReportOutages makes a Cat with Follow call report, once per Config.Timeout, while it waits for a chain. It must not block.
+func ReportOutages(report func(error)) CatOption {
+	return func(o *catOptions) { o.outages.report = report }
+}
+
+// Follow makes Cat wait for new blobs and frames, which the servers push. Once it has reached the cluster, it waits out every
+// outage. The iteration then ends only with an error, which wraps the context's error once that has ended.
 func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 
 // Cat returns the blobs of exactly prefix, each once, in each writer's order. Different

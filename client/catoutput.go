@@ -108,13 +108,26 @@ func (o *catOutput) addRecord(r fetchedRecord) (err error) {
 
 // flush returns once everything that was added has been emitted.
 func (o *catOutput) flush() error {
+	if err := o.emitFetched(); err != nil {
+		return err
+	}
+	return o.batches.drain()
+}
+
+// emitFetched starts to fetch everything that was added, and emits what has arrived.
+func (o *catOutput) emitFetched() error {
 	if len(o.batch) > 0 {
 		if err := o.submitBatch(); err != nil {
 			return err
 		}
 	}
 	o.isSpread = false
-	return o.batches.drain()
+	for batches := o.batches; len(batches.pending) > 0 && batches.pending[0].isDone.Load(); {
+		if err := batches.consumeUntil(len(batches.pending) - 1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (o *catOutput) close() { o.batches.close() }
@@ -127,10 +140,11 @@ func (o *catOutput) submitBatch() error {
 	o.pendingSizes = append(o.pendingSizes, max(batchBytes, int(o.limitBytes)))
 	o.limitBytes = o.selectLimit()
 	err := o.batches.submit(func(ctx context.Context) (batch fetchedBatch, err error) {
-		err = c.downloads.measure(batchBytes, func() error {
+		read := func() (err error) {
 			batch, err = c.readBatch(ctx, records, isSpread)
 			return err
-		})
+		}
+		err = o.settings.runRequests(ctx, c, func() error { return c.downloads.measure(batchBytes, read) })
 		return batch, err
 	})
 	for err == nil && o.isWindowFull() {

@@ -1,43 +1,44 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/client/assembly"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const (
-	minFollowInterval = 20 * time.Millisecond
-	maxFollowInterval = 500 * time.Millisecond
-	// followIdleRatio bounds the share of time that an idle Follow spends scanning, with pauses of up to maxFollowPause.
-	followIdleRatio = 4
-	maxFollowPause  = 5 * time.Second
-)
+// rescanDelay precedes each scan of a Cat after its second.
+const rescanDelay = 20 * time.Millisecond
 
 // prefixReader is the state of one Cat. Records pass from a source through the merger, which orders
 // different writers, and the assembler, which completes the frames of stream writers, to the output.
 //
-// A source gives each visible record once to addRecord. It calls emitFrames whenever it likes, and endScan
-// after it has added everything that was visible on every chain at some time after the previous endScan.
+// The task that called Cat owns it. With Follow, other tasks scan and add parts: see follower.
 type prefixReader struct {
-	client    *Client
-	settings  *catOptions
-	scanner   *prefixScanner
-	merger    *ordering.Merger
+	client   *Client
+	settings *catOptions
+	scanner  *prefixScanner
+	merger   *ordering.Merger
+	output   *catOutput
+	// mutex guards assembler.
+	mutex     sync.Mutex
 	assembler *assembly.Assembler
-	output    *catOutput
+	// signal wakes the owner. It is also that of output, so hasEvent is set before it is notified.
+	signal   platform.Signal
+	hasEvent atomic.Bool
 
 	scanCount int
 	// isCurrent is true once everything that had a receipt before the call has been emitted.
 	isCurrent bool
 	// isLossSuspected is true if another scan must decide whether a part is lost.
 	isLossSuspected bool
-	// hasNewParts is true if a part has bypassed the merger. The source resets it.
-	hasNewParts bool
 	// hasWaivedLoss is true if a listing has omitted the records of a waived loss.
 	hasWaivedLoss atomic.Bool
 }
@@ -48,6 +49,7 @@ func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOpt
 		client: c, settings: settings, scanner: newPrefixScanner(c, prefix), merger: ordering.NewMerger(settings.memoryBlobs),
 		assembler: assembly.NewAssembler(settings.start.Writers), output: c.newCatOutput(ctx, settings, emit),
 	}
+	r.signal = r.output.batches.signal
 	defer r.merger.Close()
 	defer r.output.close()
 	r.scanner.acceptsLoss = settings.acceptsLoss
@@ -57,62 +59,80 @@ func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOpt
 	if err := r.scanner.restorePosition(ctx, r.merger, &settings.start); err != nil {
 		return err
 	}
-	return r.pollChains(WithLossReport(ctx, func() {
+	callerContext := ctx
+	ctx = WithLossReport(ctx, func() {
 		r.hasWaivedLoss.Store(true)
-		reportLoss(ctx, true)
-	}))
-}
-
-// pollChains is the source that lists every chain, until the reader is current or, with Follow, fails.
-func (r *prefixReader) pollChains(ctx context.Context) error {
-	runtime := r.client.runtime
-	var previousScanTime time.Duration
-	for interval := minFollowInterval; ; {
-		start := runtime.Now()
-		r.hasNewParts = false
-		if err := r.scanner.scan(ctx, r.merger, r.addRecord); err != nil {
-			return err
-		}
-		scanTime := runtime.Now().Sub(start)
-		if err := r.endScan(ctx); err != nil {
-			return err
-		}
-		var delay time.Duration
-		switch {
-		case r.isCurrent && !r.isLossSuspected && !r.settings.isFollowing:
-			return r.checkFinalGaps()
-		case r.hasNewParts:
-			delay = minFollowInterval - runtime.Now().Sub(start).Abs()
-			interval = minFollowInterval
-		case !r.merger.HasPending() && !r.isLossSuspected:
-			// A single slow scan has waited for an outage, and says nothing about the cost of a scan.
-			delay = max(interval, min(followIdleRatio*min(scanTime, previousScanTime), maxFollowPause))
-			interval = min(2*interval, maxFollowInterval)
-		case r.scanCount > 1:
-			delay = minFollowInterval
-			interval = minFollowInterval
-		}
-		previousScanTime = scanTime
-		if err := r.client.sleep(ctx, delay); err != nil {
+		reportLoss(callerContext, true)
+	})
+	for !r.isCurrent || r.isLossSuspected {
+		if err := r.readNextScan(ctx); err != nil {
 			return err
 		}
 	}
+	if settings.isFollowing {
+		return r.followChains(ctx)
+	}
+	return r.checkFinalGaps()
 }
 
-// addRecord does not block. A follower's next frame of a known stream writer waits for no other chain, so its parts
-// bypass the merger, unless they need its temporary files.
-func (r *prefixReader) addRecord(found ordering.Record) error {
-	if found.IsPart() && r.settings.isFollowing && r.isCurrent && r.assembler.HasStarted(found.Request.Writer) && r.assembler.WaitingCount() < r.settings.memoryBlobs {
-		r.hasNewParts = true
-		return r.assembler.Add(found)
+func (r *prefixReader) readNextScan(ctx context.Context) error {
+	if r.scanCount > 1 {
+		if err := r.client.sleep(ctx, rescanDelay); err != nil {
+			return err
+		}
 	}
-	return r.scanner.addRecord(r.merger, found)
+	if err := r.scanChains(ctx); err != nil {
+		return err
+	}
+	if err := r.endScan(ctx); err != nil {
+		return err
+	}
+	return r.output.flush()
+}
+
+// scanChains adds every record that is visible on any chain, and that no earlier scan has found.
+func (r *prefixReader) scanChains(ctx context.Context) error {
+	mayBypassMerger := r.settings.isFollowing && r.isCurrent
+	addRecord := func(found ordering.Record) error {
+		if mayBypassMerger {
+			if isTaken, err := r.addKnownPart(found); isTaken {
+				return err
+			}
+		}
+		return r.scanner.addRecord(r.merger, found)
+	}
+	return r.settings.runRequests(ctx, r.client, func() error { return r.scanner.scan(ctx, r.merger, addRecord) })
+}
+
+// addKnownPart takes a part of a stream writer that has had a frame, since its next frame waits for no other
+// writer. It leaves a large backlog to the merger's temporary files. Any task may call it, and it does not block.
+func (r *prefixReader) addKnownPart(found ordering.Record) (isTaken bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !found.IsPart() || !r.assembler.HasStarted(found.Request.Writer) || r.assembler.WaitingCount() >= r.settings.memoryBlobs {
+		return false, nil
+	}
+	defer r.notifyOwner()
+	return true, r.assembler.Add(found)
+}
+
+func (r *prefixReader) notifyOwner() {
+	r.hasEvent.Store(true)
+	r.signal.Notify()
+}
+
+func (r *prefixReader) findSuspectedPart() record.RequestID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.assembler.FindSuspectedPart()
 }
 
 // emitFrames gives the output every frame that is complete. Those are emitted by output.flush at the latest.
 func (r *prefixReader) emitFrames() error {
 	for {
+		r.mutex.Lock()
 		group, err := r.assembler.TakeGroup()
+		r.mutex.Unlock()
 		if group == nil {
 			return err
 		}
@@ -131,7 +151,10 @@ func (r *prefixReader) endScan(ctx context.Context) error {
 		if !released.IsPart() {
 			return r.output.addBlob(released)
 		}
-		if err := r.assembler.Add(released); err != nil {
+		r.mutex.Lock()
+		err := r.assembler.Add(released)
+		r.mutex.Unlock()
+		if err != nil {
 			return err
 		}
 		return r.emitFrames()
@@ -139,14 +162,17 @@ func (r *prefixReader) endScan(ctx context.Context) error {
 	if err != nil {
 		return classifySortError(ctx, err)
 	}
-	if err := r.output.flush(); err != nil {
-		return err
-	}
 	r.scanCount++
 	// The blobs of the first scan have been emitted after the second, or else after the third.
 	r.isCurrent = r.isCurrent || !r.merger.HasPending() || r.scanCount == 2 && !r.merger.HasDeferred() || r.scanCount == 3
+	r.mutex.Lock()
 	r.isLossSuspected, err = r.assembler.EndScan()
-	return err
+	r.mutex.Unlock()
+	if err != nil {
+		// The frames before the gap come first.
+		return cmp.Or(r.output.flush(), err)
+	}
+	return nil
 }
 
 // checkFinalGaps fails if the read would end at a gap whose part may be among the records of a waived loss.

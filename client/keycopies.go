@@ -29,8 +29,8 @@ func (s *prefixScanner) addRecord(merger *ordering.Merger, r ordering.Record) er
 
 // addKeyCopies gives merger the records that addRecord held back. It then drops only those whose bytes are equal.
 func (s *prefixScanner) addKeyCopies(ctx context.Context, merger *ordering.Merger) error {
-	for index := range s.keyCopies {
-		suspected := &s.keyCopies[index]
+	for ; len(s.keyCopies) > 0; s.keyCopies = s.keyCopies[1:] {
+		suspected := &s.keyCopies[0]
 		err := s.distinguishCopy(ctx, suspected)
 		if errors.Is(err, ErrDataLost) {
 			// Equality is unprovable. The loss is reported if the lost blob is selected.

@@ -279,6 +279,8 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		}
 	case protocol.TypeRead:
 		response, err = s.serveRead(request.Body.Bytes)
+	case protocol.TypeWatch:
+		err = protocol.Errorf(ErrInvalidArgument, "the mock refuses a subscription, as release 2f5e6884 does")
 	case protocol.TypeList:
 		response, err = s.serveList(request)
 	}

@@ -103,17 +103,21 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 			if directory := (Object{Name: entry.Name}); directory.IsDirectory() {
 				return emit(directory)
 			}
-			summary, err := manifest.DecodeSummary(entry.Attributes)
-			if err != nil {
-				// Nothing can delete the record, so an error would end every listing above it for ever.
-				return emit(Object{Name: entry.Name, IsUnreadable: true})
-			}
-			if object := newObject(entry.Name, summary); settings.times.Contains(object.Time) {
+			if object := newListedObject(entry); object.IsUnreadable || settings.times.Contains(object.Time) {
 				return emit(object)
 			}
 			return nil
 		})
 	})
+}
+
+func newListedObject(entry *record.Entry) Object {
+	summary, err := manifest.DecodeSummary(entry.Attributes)
+	if err != nil {
+		// Nothing can delete the record, so an error would end every listing above it for ever.
+		return Object{Name: entry.Name, IsUnreadable: true}
+	}
+	return newObject(entry.Name, summary)
 }
 
 // collapseDirectories wraps emit for objects in name order, and does what Delimited and StartAfter(after) do on a server.

@@ -37,6 +37,12 @@ type prefixScanner struct {
 	scanned map[string]scannedChunks
 	// keyCopies is empty between scans.
 	keyCopies []keyCopy
+	// unfinished holds the chunks of the failed scans since the last one that succeeded.
+	unfinished map[string]scannedChunks
+
+	// pushMutex guards pushed, which holds the parts that the next scan need not find.
+	pushMutex sync.Mutex
+	pushed    map[string]foundChunks
 }
 
 type scannedChunks struct {
@@ -69,24 +75,50 @@ func (c scannedChunks) listUnknownRanges(sizeBytes uint64) rangeset.Set {
 }
 
 func newPrefixScanner(c *Client, prefix string) *prefixScanner {
-	return &prefixScanner{client: c, prefix: prefix, scanned: map[string]scannedChunks{}}
+	return &prefixScanner{client: c, prefix: prefix, scanned: map[string]scannedChunks{}, unfinished: map[string]scannedChunks{}, pushed: map[string]foundChunks{}}
+}
+
+// addPushedChunk notes a part of a stream that the reader has got without a scan. Any task may call it.
+func (s *prefixScanner) addPushedChunk(file string, chunk rangeset.Range) {
+	s.pushMutex.Lock()
+	defer s.pushMutex.Unlock()
+	s.pushed[file] = s.pushed[file].addChunk(chunk)
+}
+
+func (s *prefixScanner) takePushedChunks() {
+	s.pushMutex.Lock()
+	defer s.pushMutex.Unlock()
+	mergeChunks(s.scanned, s.pushed)
+	clear(s.pushed)
+}
+
+func mergeChunks(destination map[string]scannedChunks, found map[string]foundChunks) {
+	for file, chunks := range found {
+		destination[file] = destination[file].add(scannedChunks{rangeset.Collect(chunks.ranges), chunks.chunkCount})
+	}
+}
+
+func (c scannedChunks) add(other scannedChunks) scannedChunks {
+	return scannedChunks{c.ranges.Union(other.ranges), c.chunkCount + other.chunkCount}
 }
 
 // scan passes to add, one call at a time, at least the chunks that were visible when it began and that no
-// earlier scan found. It then lets merger decide which of those that it got are copies.
+// earlier scan found. It then lets merger decide which of those that it got are copies. A failed scan may be repeated.
 func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger, add func(ordering.Record) error) error {
+	s.takePushedChunks()
 	gaps, err := s.listGaps(ctx)
 	if err != nil {
 		return err
 	}
 	found := map[string]foundChunks{}
 	err = s.listRecords(ctx, gaps, func(r ordering.Record) error {
-		if s.hasScanned(&r) {
+		if s.hasScanned(&r) || s.unfinished[r.File].hasRecord(&r) {
 			return nil
 		}
 		found[r.File] = found[r.File].addChunk(rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
 		return add(r)
 	})
+	mergeChunks(s.unfinished, found)
 	if err == nil {
 		err = s.addKeyCopies(ctx, merger)
 	}
@@ -96,15 +128,17 @@ func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger, add f
 	if err != nil {
 		return err
 	}
-	for file, chunks := range found {
-		earlier := s.scanned[file]
-		s.scanned[file] = scannedChunks{earlier.ranges.Union(rangeset.Collect(chunks.ranges)), earlier.chunkCount + chunks.chunkCount}
+	for file, chunks := range s.unfinished {
+		s.scanned[file] = s.scanned[file].add(chunks)
 	}
+	clear(s.unfinished)
 	return nil
 }
 
-func (s *prefixScanner) hasScanned(r *ordering.Record) bool {
-	return s.scanned[r.File].ranges.Contains(rangeset.Range{Start: r.Offset, End: r.Offset + 1})
+func (s *prefixScanner) hasScanned(r *ordering.Record) bool { return s.scanned[r.File].hasRecord(r) }
+
+func (c scannedChunks) hasRecord(r *ordering.Record) bool {
+	return c.ranges.Contains(rangeset.Range{Start: r.Offset, End: r.Offset + 1})
 }
 
 // listGaps returns at least the ranges below each file's size that have no known chunk.

@@ -56,8 +56,8 @@ func TestFollowPollsSoonAfterAnOutage(t *testing.T) {
 			m.requireSuccess(err)
 			break
 		}
-		if delay := m.scheduler.Elapsed() - appendTime; delay > 2*maxFollowInterval {
-			t.Errorf("Follow returned a blob %v after its receipt, expected at most %v", delay, 2*maxFollowInterval)
+		if delay := m.scheduler.Elapsed() - appendTime; delay > 2*maxBackoff {
+			t.Errorf("Follow returned a blob %v after its receipt, expected at most %v", delay, 2*maxBackoff)
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -23,8 +22,6 @@ const (
 	// DefaultSpoolBytes applies if StreamConfig.SpoolBytes is zero.
 	DefaultSpoolBytes = 16 << 30
 
-	// partRetryDelay separates two operations for one part, each of which has its own retries.
-	partRetryDelay = 100 * time.Millisecond
 	// formatRetryDelay separates the checks of a cluster whose upgrade is not finished.
 	formatRetryDelay = 200 * time.Millisecond
 	// spoolOpenTimeout is how long a stream waits for the cluster of its spool before it starts without it.
@@ -93,7 +90,7 @@ func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamCon
 	if c.direct != nil {
 		return nil, protocol.Errorf(ErrInvalidArgument, "a stream spans chains, and a Direct view has one server")
 	}
-	sender := &partSender{client: c, config: config}
+	sender := &partSender{client: c, config: config, outages: outageReporter{report: config.OnWarning}}
 	if err := sender.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -217,8 +214,7 @@ type partSender struct {
 	client    *Client
 	config    StreamConfig
 	clusterID string
-	// warningTime is that of the last warning, or nil.
-	warningTime atomic.Pointer[time.Time]
+	outages   outageReporter
 }
 
 // sendPart implements streamwriter.Config.Send. Each operation is that of a plain append.
@@ -236,15 +232,11 @@ func (s *partSender) sendPart(ctx context.Context, write record.Record, payload 
 		if err == nil {
 			return r.receipt, nil
 		}
-		now := c.runtime.Now()
-		if !isRetryable(classifyError(err).Code) || c.findStopCause(ctx) != nil || limit > 0 && now.Sub(start) >= limit {
+		if limit > 0 && c.runtime.Now().Sub(start) >= limit {
 			return protocol.Receipt{}, err
 		}
 		r.wasAmbiguous = r.wasAmbiguous || isAmbiguous
-		if last := s.warningTime.Load(); (last == nil || now.Sub(*last).Abs() >= c.timeout) && s.warningTime.CompareAndSwap(last, &now) {
-			s.config.reportWarning(err)
-		}
-		if err := c.sleep(ctx, addJitter(c.runtime, partRetryDelay)); err != nil {
+		if err := s.outages.waitAfter(ctx, c, err); err != nil {
 			return protocol.Receipt{}, err
 		}
 	}

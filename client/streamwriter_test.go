@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -145,7 +144,7 @@ func TestStreamOutlastsAnOutageUnlessItHasATimeout(t *testing.T) {
 func TestSpoolStartsDuringAnOutageAndServesOnlyItsCluster(t *testing.T) {
 	for _, clusterID := range []string{"mock", "other"} {
 		runMock(t, 1, func(m *mockCluster, c *Client) {
-			config, disk := StreamConfig{SpoolDirectory: "/spool"}, memoryfilesystem.New()
+			config, disk := StreamConfig{SpoolDirectory: "/spool", OutageTimeout: 5 * time.Minute}, memoryfilesystem.New()
 			s := m.openStream(c, config, disk)
 			m.requireSuccess(errors.Join(s.WriteFrame([]byte("before")), s.Close()))
 			for _, server := range m.chains[0].servers {
@@ -282,33 +281,6 @@ func TestFramesPassThroughTemporaryFiles(t *testing.T) {
 		}
 		m.requireSuccess(s.Close())
 		m.expectFrames(c, &Position{}, expected, ReuseData(), func(o *catOptions) { o.memoryBlobs = 16 })
-	})
-}
-
-func TestFollowerReturnsAKnownWritersFrameAfterOneScan(t *testing.T) {
-	runMock(t, 1, func(m *mockCluster, c *Client) {
-		s := m.openStream(c, StreamConfig{})
-		s.storeFrames("first")
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		listingCount := 0
-		m.chains[0].intercept = func(requestType protocol.Type) error {
-			if requestType == protocol.TypeList {
-				listingCount++
-			}
-			return nil
-		}
-		for blob, err := range c.Cat(ctx, "camera", Follow()) {
-			m.requireSuccess(err)
-			if string(blob.Data) != "first" {
-				break
-			}
-			s.storeFrames("second")
-			listingCount = 0
-		}
-		if listingCount != 2 {
-			t.Errorf("the frame took %d listings, expected one of files and one of chunks", listingCount)
-		}
 	})
 }
 

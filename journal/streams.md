@@ -72,6 +72,18 @@ Each change alone, on 3 cores of a shared machine, in three alternating runs:
 `splice` is faster, but it empties the pipe before the bytes are copied. A producer that uses `vmsplice` would then overwrite them, and the frame would be wrong with a valid checksum.
 `tee` with 128 and 512 KiB was within the noise of 256 KiB.
 
+On 32 cores of a busy host, with TLS on tmpfs and 4 chains, before the first and third change above, in three runs:
+
+| Case | Target | Result |
+| --- | --- | --- |
+| One writer of 8 MiB frames | 5 GB/s | **1.84; 2.00; 1.60**. Unordered appends of one client: 1.75; 2.03; 1.49 |
+| 4 KiB frames | 200,000/s | 340,000; 429,000; 291,000 |
+| `stream` from a pipe | 2 GB/s | **1.39; 1.35; 0.96** |
+| `cat`, as a share of a scan | 80% | 85; 89; 91% |
+| Resuming after 10 million frames | 100 ms | 50 ms |
+
+The servers then took 75 ms of CPU for a blob of 8 MiB and the client 14, nearly three times the roofline's cost, which bounds that machine near 3 GB/s.
+
 The writer alone takes 12 million frames of 64 bytes per second, and 950,000 of 4 KiB.
 
 ## Faults

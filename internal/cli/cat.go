@@ -47,39 +47,23 @@ func (c *catCommand) Run(env *environment) error {
 	if err != nil {
 		return err
 	}
-	positionPath, err := readOptionalFlag("--position-file", c.PositionFile)
-	if err != nil {
-		return err
-	}
 	if c.Framed && c.JSON {
 		return protocol.Errorf(protocol.InvalidArgument, "--framed and --json exclude each other")
 	}
 	if c.AllowIncomplete {
 		env = env.withLossWarning()
 	}
-	ctx := env.ctx
-	if positionPath != "" {
-		if isClosedStream(env.stdout) {
-			return protocol.Errorf(protocol.InvalidArgument, "--position-file is %q, but stdout is closed or a read-write /dev/null; to skip blobs, redirect stdout with >/dev/null", positionPath)
-		}
-		unlock, err := lockPosition(positionPath)
-		if err != nil {
-			return err
-		}
-		defer unlock()
-		var stop context.CancelFunc
-		ctx, stop = handleHangup(ctx)
-		defer stop()
-	}
 	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
-	output := newBlobOutput(env.stdout, c.JSON, c.Follow, positionPath)
+	output := newBlobOutput(env.stdout, c.JSON, c.Follow, "")
 	output.isFramed = c.Framed
-	// Blobs in a pipe count as read.
-	if positionPath == "" {
-		enlargePipe(env.stdout)
-	}
-	if err := output.loadPosition(); err != nil {
+	ctx, release, err := output.openPosition(env, c.PositionFile)
+	if err != nil {
 		return err
+	}
+	defer release()
+	// Blobs in a pipe count as read.
+	if c.PositionFile == nil {
+		enlargePipe(env.stdout)
 	}
 	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position), client.ReuseData()}
 	if !c.JSON {
@@ -91,7 +75,7 @@ func (c *catCommand) Run(env *environment) error {
 	err = c.withClient(func(store *client.Client) error {
 		if c.Follow {
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
-			options = append(options, client.Follow())
+			options = append(options, client.Follow(), client.ReportOutages(env.warnOfOutage))
 		}
 		isEmpty, err := output.copyBlobs(ctx, store, c.Prefix, options)
 		if isEmpty && err == nil {
@@ -108,6 +92,34 @@ func (c *catCommand) Run(env *environment) error {
 		err = errInterrupted
 	}
 	return cmp.Or(c.adviseAllowIncomplete(err), output.close())
+}
+
+func (e *environment) warnOfOutage(err error) {
+	fmt.Fprintln(e.stderr, "warning: waiting for the cluster:", err)
+}
+
+// openPosition locks and loads the position file that flag names, if any. ctx ends with a signal.
+func (o *blobOutput) openPosition(env *environment, flag *string) (ctx context.Context, release func(), err error) {
+	if o.positionPath, err = readOptionalFlag("--position-file", flag); err != nil || o.positionPath == "" {
+		return env.ctx, func() {}, err
+	}
+	if isClosedStream(env.stdout) {
+		return nil, nil, protocol.Errorf(protocol.InvalidArgument, "--position-file is %q, but stdout is closed or a read-write /dev/null; to skip blobs, redirect stdout with >/dev/null", o.positionPath)
+	}
+	unlock, err := lockPosition(o.positionPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, stop := handleHangup(env.ctx)
+	release = func() {
+		stop()
+		unlock()
+	}
+	if err := o.loadPosition(); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return ctx, release, nil
 }
 
 // lockPosition keeps an overlapping run from writing the same blobs.
@@ -135,7 +147,7 @@ func handleHangup(ctx context.Context) (context.Context, context.CancelFunc) {
 	return ctx, stop
 }
 
-// blobOutput writes blobs to stdout.
+// blobOutput writes blobs, or the lines of new objects, to stdout.
 //
 // Invariant: position has only blobs that stdout has accepted completely.
 type blobOutput struct {
@@ -152,7 +164,7 @@ type blobOutput struct {
 	// buffered writes to the blobOutput itself, which counts writtenBytes.
 	buffered *bufio.Writer
 	// unwritten has the blobs that end after writtenBytes, and completeBytes is the end of the last other one.
-	unwritten                   []unwrittenBlob
+	unwritten                   []unwrittenItem
 	writtenBytes, completeBytes int64
 	// endOffset is where storedFile ended after the last write. No other writer's bytes follow the first sharedBytes of this run.
 	endOffset, sharedBytes int64
@@ -160,6 +172,8 @@ type blobOutput struct {
 	// mutex guards the other fields. It is not held during a write, which a consumer can block.
 	mutex    sync.Mutex
 	position client.Position
+	// savedPosition points to position, or to that of other items.
+	savedPosition any
 	// savedBytes is the end of the last blob in the position file.
 	savedBytes int64
 	// saveTimer is nil unless position has unsaved blobs.
@@ -168,9 +182,11 @@ type blobOutput struct {
 	saveError error
 }
 
-type unwrittenBlob struct {
-	blob     client.Blob
-	endBytes int64
+type unwrittenItem struct {
+	blob client.Blob
+	// addToPosition is nil for a blob.
+	addToPosition func()
+	endBytes      int64
 }
 
 func newBlobOutput(stdout io.Writer, isJSON, isUnbuffered bool, positionPath string) *blobOutput {
@@ -178,6 +194,7 @@ func newBlobOutput(stdout io.Writer, isJSON, isUnbuffered bool, positionPath str
 	if file, isFile := stdout.(*os.File); isFile && transfer.IsStoredFile(file) {
 		o.storedFile = file
 	}
+	o.savedPosition = &o.position
 	o.buffered = bufio.NewWriterSize(o, catBufferBytes)
 	return o
 }
@@ -193,7 +210,7 @@ func (o *blobOutput) loadPosition() error {
 	}
 	// An empty file, such as one from mktemp, is the start.
 	if len(encoded) > 0 {
-		if err := json.Unmarshal(encoded, &o.position); err != nil {
+		if err := json.Unmarshal(encoded, o.savedPosition); err != nil {
 			return protocol.Errorf(protocol.InvalidArgument, "--position-file %q is not a position: %s", o.positionPath, protocol.AsError(err).Message)
 		}
 	}
@@ -233,7 +250,7 @@ func (o *blobOutput) hasTornLine() bool {
 }
 
 func (o *blobOutput) savePosition() error {
-	encoded, err := json.Marshal(o.position)
+	encoded, err := json.Marshal(o.savedPosition)
 	if err == nil {
 		err = transfer.ReplaceStateFile(o.positionPath, append(encoded, '\n'))
 	}
@@ -288,18 +305,24 @@ func (o *blobOutput) writeBlob(blob client.Blob) error {
 		header = binary.LittleEndian.AppendUint64(o.header[:0], uint64(len(data))+uint64(blob.Remaining))
 	}
 	o.isInFrame = blob.Remaining > 0
+	return o.writeItem(unwrittenItem{blob: blob}, header, data, blob.HasReadySuccessor)
+}
+
+// writeItem writes header and data, which may both be empty. Unless o.isInFrame, they complete item.
+func (o *blobOutput) writeItem(item unwrittenItem, header, data []byte, hasReadySuccessor bool) error {
 	if o.positionPath != "" && !o.isInFrame {
-		o.unwritten = append(o.unwritten, unwrittenBlob{blob, o.writtenBytes + int64(o.buffered.Buffered()+len(header)+len(data))})
+		item.endBytes = o.writtenBytes + int64(o.buffered.Buffered()+len(header)+len(data))
+		o.unwritten = append(o.unwritten, item)
 	}
 	_, _ = o.buffered.Write(header) // The next call repeats its error.
 	if _, err := o.buffered.Write(data); err != nil {
 		return err
 	}
 	if len(data) == 0 && o.buffered.Buffered() == 0 {
-		_, err := o.Write(nil) // An empty frame is complete without a flush.
+		_, err := o.Write(nil) // An empty item is complete without a flush.
 		return err
 	}
-	if !o.isUnbuffered || blob.HasReadySuccessor {
+	if !o.isUnbuffered || hasReadySuccessor {
 		return nil
 	}
 	return o.buffered.Flush()
@@ -320,7 +343,11 @@ func (o *blobOutput) Write(data []byte) (int, error) {
 	defer o.mutex.Unlock()
 	completeCount := 0
 	for ; completeCount < len(o.unwritten) && o.unwritten[completeCount].endBytes <= o.writtenBytes; completeCount++ {
-		o.position.Add(o.unwritten[completeCount].blob)
+		if item := &o.unwritten[completeCount]; item.addToPosition != nil {
+			item.addToPosition()
+		} else {
+			o.position.Add(item.blob)
+		}
 		o.completeBytes = o.unwritten[completeCount].endBytes
 	}
 	o.unwritten = slices.Delete(o.unwritten, 0, completeCount)

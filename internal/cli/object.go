@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -131,6 +132,7 @@ type listCommand struct {
 	NamePrefix string `arg:"" optional:"" help:"A directory, or the start of the names."`
 	Recursive  bool   `short:"r" help:"List the objects in subdirectories too."`
 	SHA256Sum  bool   `name:"sha256sum" help:"List everything below the directory NAME_PREFIX, for 'sha256sum --check' in a copy of it."`
+	followFlags
 	timeFlags
 	clientFlags
 }
@@ -142,26 +144,31 @@ func (c *listCommand) Run(env *environment) error {
 		return protocol.Errorf(protocol.InvalidArgument, "name prefix %q starts with \"/\", which no name does", c.NamePrefix)
 	}
 	times, err := c.parseTimes()
-	if err != nil {
+	if err := cmp.Or(err, c.checkFollowFlags()); err != nil {
 		return err
 	}
 	env = env.withLossWarning()
+	if c.Follow {
+		return c.followObjects(env, times)
+	}
 	selection := client.StoredBetween(times.Since, times.Until)
 	return c.withClient(func(store *client.Client) error {
 		if c.SHA256Sum {
 			return c.printChecksums(env, store, selection)
 		}
 		objects := warnIfEmpty(env, c.listObjects(env, store, c.NamePrefix, selection), c.describeNoObjects(c.NamePrefix))
-		return printListing(env, c.JSON, objects, func(object client.Object) string {
-			if object.IsDirectory() {
-				return fmt.Sprintf("%35s  %s", "directory", object.Name)
-			}
-			if object.IsUnreadable {
-				return fmt.Sprintf("%35s  %s", "unreadable", object.Name)
-			}
-			return fmt.Sprintf("%s  %13d  %s", object.Time.Format(time.RFC3339), object.Size, object.Name)
-		})
+		return printListing(env, c.JSON, objects, formatObject)
 	})
+}
+
+func formatObject(object client.Object) string {
+	if object.IsDirectory() {
+		return fmt.Sprintf("%35s  %s", "directory", object.Name)
+	}
+	if object.IsUnreadable {
+		return fmt.Sprintf("%35s  %s", "unreadable", object.Name)
+	}
+	return fmt.Sprintf("%s  %13d  %s", object.Time.Format(time.RFC3339), object.Size, object.Name)
 }
 
 // listObjects replaces the directory that namePrefix names by its entries, as ls does.

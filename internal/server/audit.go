@@ -15,7 +15,7 @@ import (
 
 // operationNames label the requests of clients and operators in the audit log.
 var operationNames = map[protocol.Type]string{
-	protocol.TypeOccupancy: "check_occupancy",
+	protocol.TypeOccupancy: "check_occupancy", protocol.TypeWatch: "watch",
 
 	protocol.TypeHello: "hello", protocol.TypeTopology: "topology", protocol.TypeWrite: "write", protocol.TypeSpace: "check_space",
 	protocol.TypeCompare: "compare", protocol.TypeRead: "read", protocol.TypeIndex: "read_index", protocol.TypeList: "list",

@@ -39,6 +39,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeIndex:          {access.Describe, smallRequestBytes, false, s.handleIndex},
 		protocol.TypeCopies:         {access.Describe, smallRequestBytes, false, answerJSONAsync(s.countCopies)},
 		protocol.TypeList:           {access.Read, smallRequestBytes, false, s.handleList},
+		protocol.TypeWatch:          {access.Read, smallRequestBytes, false, s.handleWatch},
 		protocol.TypeOccupancy:      {access.Describe, smallRequestBytes, false, s.handleOccupancy},
 		protocol.TypeUsage:          {access.Read, smallRequestBytes, false, s.handleUsage},
 		protocol.TypeStatus:         {access.Monitor, smallRequestBytes, true, s.handleStatus},

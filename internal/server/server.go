@@ -14,9 +14,9 @@
 //
 // A task that holds a lock takes only locks in later rows:
 //
-//  1. epochWaiters.mutex; head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
+//  1. epochWaiters.mutex; feed.Feed.mutex; head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
-//  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex
+//  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex; feed's logFeed.mutex
 //  4. the locks of storage, transport, buffer, stats, mirrorlag and mirrorrelay, and repair's pacer.mutex
 //
 // In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending
@@ -37,6 +37,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/accounting"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/feed"
 	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/head"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -73,6 +74,7 @@ type Server struct {
 	manager   *manager.Manager
 	head      *head.Head
 	tail      *tail.Tail
+	feed      *feed.Feed
 	usage     *accounting.Counter
 	mirror    mirrorlag.Tracker
 	transport *transport.Server
@@ -148,6 +150,7 @@ func New(config Config) (*Server, error) {
 		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent,
 	})
 	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Reads: &s.reads})
+	s.feed = feed.New(feed.Config{Name: config.Name, Tasks: s.tasks, Epochs: s.epochs})
 	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: s.store, ListLogs: s.listCommittedLogs})
 	s.epochWaiters = epochWaiters{tasks: s.tasks, epochs: s.epochs}
 	s.routes = s.buildRoutes()

@@ -27,6 +27,7 @@ func TestStreams(t *testing.T) {
 		"position":              testFramePosition,
 		"signal inside a frame": testSignalInsideAFrame,
 		"killed writer":         testKilledStreamWriter,
+		"new objects":           testNewObjects,
 	})
 }
 
@@ -214,4 +215,31 @@ func testKilledStreamWriter(s *shell) {
 	if entries, err := os.ReadDir(filepath.Join(s.directory, "spool")); err != nil || len(entries) != 2 {
 		s.Errorf("the spool has %v, %v; expected its lock and one segment", entries, err)
 	}
+}
+
+func testNewObjects(s *shell) {
+	putObject := func(name string) { s.newCommand("put", "-", name).withInput("content").requireSuccess() }
+	for round := range 3 {
+		putObject(fmt.Sprintf("runs/%d/0/DONE", round))
+		follower := s.newCommand("ls", "-r", "runs/", "--follow", "--json", "--include", "DONE", "--position-file", "position.json")
+		_, output := follower.startWithPipes()
+		for index := range 3 {
+			expected := fmt.Sprintf("runs/%d/%d/DONE", round, index)
+			if index > 0 {
+				putObject(expected + ".not")
+				putObject(expected)
+			}
+			line, err := output.ReadString('\n')
+			testutil.RequireNoError(s, err)
+			if actual := decodeJSON[client.Object](s, line).Name; actual != expected {
+				s.Fatalf("name = %q, expected %q", actual, expected)
+			}
+		}
+		testutil.RequireNoError(s, follower.Process.Signal(syscall.SIGTERM))
+		follower.requireSuccess()
+	}
+	s.newCommand("ls", "-r", "other/", "--follow", "--position-file", "position.json").requireFailure("invalid argument", `"runs/"`)
+	s.newCommand("cat", "runs", "--position-file", "position.json").requireFailure("invalid argument", "version")
+	s.newCommand("ls", "runs/", "--follow").requireFailure("invalid argument", "-r")
+	s.newCommand("ls", "-r", "runs/", "--include", "DONE").requireFailure("invalid argument", "--follow")
 }

@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		{"client/streamwriter/writer.go", "piece.payload.Release()\n\t\t\treturn w.finish(err)", "return err"},
 	}},
 	{"R29", "A stream fails at the client's timeout", testID{"client", "TestStreamOutlastsAnOutageUnlessItHasATimeout"}, []edit{
-		{"../client/streamwriter.go", "limit > 0 && now.Sub(start) >= limit", "now.Sub(start) >= limit"},
+		{"../client/streamwriter.go", "limit > 0 && c.runtime.Now().Sub(start) >= limit", "c.runtime.Now().Sub(start) >= limit"},
 	}},
 	{"R29", "The window is not enforced", nameWriterTest("TestWindowBoundsThePartsInFlight"), []edit{
 		{"client/streamwriter/writer.go", "w.inputBytes+w.sendBytes+sizeBytes <=", "w.inputBytes+sizeBytes <="},
@@ -100,5 +100,44 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R32", "A spool grows beyond its limit", nameWriterTest("TestFullSpoolBlocksAndDropsNothing"), []edit{
 		{"client/streamwriter/spooling.go", "return s.usedBytes+requiredBytes <= config.LimitBytes", "return true"},
+	}},
+	{"R31", "An older reader gets parts", nameScript("TestR31OnlyAReaderOfStreamsGetsAPartWithItsReceiptCount"), []edit{
+		{"wire/protocol/stream.go", "if r.AcceptsStreamParts ||", "if true ||"},
+	}},
+	{"R31", "A head takes parts beside older tails", nameScript("TestR31HeadTakesNoPartBeforeTheUpgradeIsFinished"), []edit{
+		{"format/cluster/stream.go", "m == nil || m.SelectFormat() < StreamFormat", "m == nil"},
+	}},
+	{"R32", "A head refuses the late retry of a part", nameScript("TestR32HeadStoresTheLateRetryOfAPart"), []edit{
+		{"server/head/conflicts.go", " && !w.IsStreamPart()", ""},
+	}},
+	{"R33", "A push skips the check of the token", testID{"test/http", "TestRevokedSubscriberGetsNoLaterRecord"}, []edit{
+		{"server/feed/feed.go", "return w.authorize()", "return nil"},
+	}},
+	{"R33", "A push is not confirmed", nameScript("TestR33MemberConfirmsItsEpochAfterTheRecordIsVisible"), []edit{
+		{"server/feed/feed.go", "l.Epochs.Confirm(l.view); err != nil", "l.Epochs.Confirm(l.view); false"},
+	}},
+	{"R33", "A push precedes the commit record", nameScript("TestR33MemberPushesNoRecordBeforeItsCommitRecord"), []edit{
+		{"server/feed/feed.go", "; !l.view.Replica.WaitForCommitRecord(", "; false && !l.view.Replica.WaitForCommitRecord("},
+	}},
+	{"R33", "A member behind the tail pushes", nameScript("TestR33MemberBehindTheTailHoldsNoSubscription"), []edit{
+		{"server/feed/feed.go", "case !view.Replica.MayServeBytes():", "case false:"},
+	}},
+	{"R33", "A cursor of another epoch counts in this one", nameScript("TestR33CursorOfAnotherEpochNeedsTheIndex"), []edit{
+		{"server/feed/recent.go", "w.After.Log != w.Epoch || ", ""},
+	}},
+	{"R33", "A slow subscriber skips the dropped records", testID{"internal/server/feed", "TestEachResponseHasEveryRecordOfItsIntervalOrNeedsAListing"}, []edit{
+		{"server/feed/recent.go", " || w.start < l.start", ""},
+	}},
+	{"R33", "The answers of two members are both delivered", restartedStreams, []edit{
+		{"../client/watch.go", "m.after.Compare(w.quietStart) < 0 || update.interval.End.Compare(w.cursor) <= 0", "false"},
+	}},
+	{"R33", "A resumed subscriber skips the rest of an interval", restartedStreams, []edit{
+		{"../client/watchobjects.go", "w.listInterval(ctx, chain, position)\n}", "nil\n}"},
+	}},
+	{"R33", "A listing ignores its interval", restartedStreams, []edit{
+		{"../client/watchobjects.go", " Interval: position.Interval, Limit", " Limit"},
+	}},
+	{"R33", "A subscriber ignores an added chain", nameScript("TestR33SubscriberFollowsAnAddedChain"), []edit{
+		{"../client/watch.go", "\tc := s.client\n\tfor id :=", "\tif len(s.chainSignals) > 0 {\n\t\treturn\n\t}\n\tc := s.client\n\tfor id :="},
 	}},
 })

@@ -81,6 +81,10 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 	addListing := func(kind protocol.QueryKind, name string, isOutsideScope bool) {
 		list := protocol.ListRequest{Epoch: epoch, Query: protocol.Query{Kind: kind, Name: name, Limit: 1}}
 		requests = append(requests, frameRequest{protocol.TypeList, classRead, encodeJSON(list), isOutsideScope})
+		if kind == protocol.QueryObjects || kind == protocol.QueryFiles && strings.HasSuffix(name, "/") {
+			watch := protocol.WatchRequest{Epoch: epoch, Name: name, IsForObjects: kind == protocol.QueryObjects}
+			requests = append(requests, frameRequest{protocol.TypeWatch, classRead, encodeJSON(watch), isOutsideScope})
+		}
 	}
 	for _, kind := range []protocol.QueryKind{protocol.QueryFiles, protocol.QueryObjects} {
 		addListing(kind, "", true)

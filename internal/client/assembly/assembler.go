@@ -217,7 +217,7 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 // that had a receipt is lost. If isSuspected, another scan must decide that.
 func (a *Assembler) EndScan() (isSuspected bool, err error) {
 	for _, w := range a.ordered {
-		if w.missing > w.receiptCount || w.isBehindPredecessor() {
+		if !w.lacksSavedPart() {
 			continue
 		}
 		if w.suspected != w.missing {
@@ -230,6 +230,18 @@ func (a *Assembler) EndScan() (isSuspected bool, err error) {
 		isSuspected = true
 	}
 	return isSuspected, nil
+}
+
+// FindSuspectedPart returns a missing part that had a receipt, or zero. It is lost only if EndScan says so.
+func (a *Assembler) FindSuspectedPart() record.RequestID {
+	if index := slices.IndexFunc(a.ordered, (*writer).lacksSavedPart); index >= 0 {
+		return record.RequestID{Writer: a.ordered[index].id, Sequence: a.ordered[index].missing}
+	}
+	return record.RequestID{}
+}
+
+func (w *writer) lacksSavedPart() bool {
+	return w.missing <= w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor()
 }
 
 // isBehindPredecessor reports whether w has a whole frame, which only its predecessor can hold back.

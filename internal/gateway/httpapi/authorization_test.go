@@ -54,6 +54,7 @@ func TestEveryRouteChecksRoleScopeAndRevocation(t *testing.T) {
 		{"HEAD", "/v1/files/lab10" + fileSuffix, readers},
 		{"GET", "/v1/blobs/lab10", readers},
 		{"HEAD", "/v1/blobs/lab10/a", readers},
+		{"HEAD", "/v1/new-objects/lab10/", readers},
 		{"GET", "/v1/objects/lab10/a", readers},
 		{"HEAD", "/v1/objects/lab10/a", writers + " " + readers},
 		{"GET", "/v1/objects/lab10/", readers},

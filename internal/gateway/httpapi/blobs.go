@@ -24,22 +24,24 @@ const (
 
 // readBlobs streams the blobs of the prefix x.Name in order, as one line of JSON each.
 func (h *handler) readBlobs(x *exchange) error {
-	if !x.Request.ProtoAtLeast(1, 1) {
-		return protocol.Errorf(protocol.InvalidArgument, "a blob stream needs HTTP/1.1: in %s an aborted response looks complete", x.Request.Proto)
-	}
-	times, err := timerange.Parse(x.findQueryValue("since"), x.findQueryValue("until"), time.Now())
-	if err != nil {
+	times, timeError := timerange.Parse(x.findQueryValue("since"), x.findQueryValue("until"), time.Now())
+	allowsIncomplete, incompleteError := x.parseQueryFlag("allow_incomplete")
+	isFollowing, followError := x.parseQueryFlag("follow")
+	if err := cmp.Or(requireChunkedResponse(x), timeError, incompleteError, followError); err != nil {
 		return err
 	}
 	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.LowMemory(), client.SplitFrames(), client.ReuseData()}
-	switch value := x.query.Get("allow_incomplete"); {
-	case value == "true":
+	if allowsIncomplete {
 		options = append(options, client.AllowIncomplete())
-	case value != "false" && x.query.Has("allow_incomplete"):
-		return protocol.Errorf(protocol.InvalidArgument, "query parameter allow_incomplete=%.100q is not true or false", value)
+	}
+	if !isFollowing && x.query.Has("position") {
+		return protocol.Errorf(protocol.InvalidArgument, "query parameter position needs follow=true")
 	}
 	if err := x.Memory.GrowTo(blobStreamBytes); err != nil {
 		return err
+	}
+	if isFollowing {
+		return h.followBlobs(x, options)
 	}
 	x.Header.Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(x, blobStreamBufferBytes)
@@ -53,6 +55,22 @@ func (h *handler) readBlobs(x *exchange) error {
 		}
 	}
 	return output.Flush()
+}
+
+func requireChunkedResponse(x *exchange) error {
+	if !x.Request.ProtoAtLeast(1, 1) {
+		return protocol.Errorf(protocol.InvalidArgument, "a stream of lines needs HTTP/1.1: in %s an aborted response looks complete", x.Request.Proto)
+	}
+	return nil
+}
+
+// parseQueryFlag returns false for an absent parameter.
+func (x *exchange) parseQueryFlag(name string) (bool, error) {
+	value := x.query.Get(name)
+	if x.query.Has(name) && value != "true" && value != "false" {
+		return false, protocol.Errorf(protocol.InvalidArgument, "query parameter %s=%.100q is not true or false", name, value)
+	}
+	return value == "true", nil
 }
 
 // findQueryValue returns nil for an absent parameter.

@@ -46,6 +46,7 @@ var apiRoutes = []route{
 	{"append", http.MethodPost, "/v1/append/", targetName, access.Write, (*handler).appendBlob},
 	{"reserve", http.MethodPost, "/v1/reserve/", targetName, access.Write, (*handler).reserveRange},
 	{"read_blobs", http.MethodGet, "/v1/blobs/", targetName, access.Read, (*handler).readBlobs},
+	{"follow_objects", http.MethodGet, "/v1/new-objects/", targetDirectory, access.Read, (*handler).followObjects},
 	{"list_files", http.MethodGet, "/v1/files", targetNone, access.Read, (*handler).listFiles},
 	{"read", http.MethodGet, filesPath, targetFile, access.Read, (*handler).readFile},
 	{"write", http.MethodPut, filesPath, targetFile, access.Write, (*handler).writeFile},
@@ -108,7 +109,7 @@ func findRoute(routes []route, x *exchange) (*route, error) {
 	if len(allowedMethods) == 0 {
 		// 404 would tell zarr that every chunk under a mistyped URL is zeros.
 		return nil, protocol.Errorf(protocol.InvalidArgument,
-			"path %.1100q is none of /v1/append/, /v1/reserve/, /v1/blobs/, /v1/files, /v1/objects/, /v1/usage, /metrics, /healthz and /", path)
+			"path %.1100q is none of /v1/append/, /v1/reserve/, /v1/blobs/, /v1/files, /v1/objects/, /v1/new-objects/DIRECTORY/, /v1/usage, /metrics, /healthz and /", path)
 	}
 	slices.Sort(allowedMethods)
 	allow := strings.Join(slices.Compact(allowedMethods), ", ")
@@ -141,11 +142,12 @@ func (h *handler) admitRequest(x *exchange, route *route) (err error) {
 // these parameters: ignoring another would store or list what the caller did not ask for.
 // Other reads ignore unknown ones, which browsers and caches add.
 var queryParameters = map[string][]string{
-	"reserve":    {"length"},
-	"write":      {"offset"},
-	"read_blobs": {"since", "until", "allow_incomplete"},
-	"usage":      {"prefix", "sort", "silent_for"},
-	"list_files": {"prefix", "after", "limit"},
+	"reserve":        {"length"},
+	"write":          {"offset"},
+	"read_blobs":     {"since", "until", "allow_incomplete", "follow", "position"},
+	"follow_objects": {"position"},
+	"usage":          {"prefix", "sort", "silent_for"},
+	"list_files":     {"prefix", "after", "limit"},
 }
 
 // parseQuery returns the parameters of target. None has more than one value.

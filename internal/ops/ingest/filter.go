@@ -146,6 +146,12 @@ func (f Filter) findRule(path string) (index int, isSelected bool) {
 }
 
 // isCatchAll is true for a pattern that has only stars and slashes.
+// SelectsPath reports whether f selects the file at path, which has "/" between its segments.
+func (f Filter) SelectsPath(path string) bool {
+	_, isSelected := f.findRule(path)
+	return isSelected
+}
+
 func isCatchAll(pattern string) bool { return strings.Trim(pattern, "*/") == "" }
 
 // excludesDirectory is true only if no file below path can be selected.

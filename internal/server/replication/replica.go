@@ -85,6 +85,8 @@ type Replica struct {
 	state   *commit.State
 	window  []pendingBatch
 	timing  Timing
+	// observer may be nil.
+	observer CommitObserver
 	// idleWriters wakes the tasks of runWriter that have no work.
 	idleWriters                          []platform.Signal
 	isWriting, isMarking, hasWriteFailed bool
@@ -222,6 +224,9 @@ func (r *Replica) releaseCommitted() batcher.Receipts {
 		r.window[count].storage.Release()
 		r.timing.CommitLatencySum += now.Sub(r.window[count].acceptedAt)
 		r.timing.CommitCount++
+		if r.observer != nil {
+			r.observer(r.window[count].Entries, r.window[count].Range().End)
+		}
 	}
 	r.window = slices.Delete(r.window, 0, count)
 	r.timing.PendingSince, r.timing.CommitTime = now, now

@@ -129,7 +129,7 @@ func (r *RetainedNames) seekName(table table, from string) (string, bool) {
 func (s *Search) AddRetainedNames(names *RetainedNames, log cluster.EpochID, identified rangeset.Set) {
 	s.addNames(names.seekName, tableObjects, func(name string) []record.Entry {
 		missing := names.locateKey(appendNameKey(nil, tableObjects, name)).Intersect(identified.Gaps(rangeset.Range{End: s.VisibleLength(log)}))
-		if len(missing) == 0 || slices.ContainsFunc(s.entries, func(entry record.Entry) bool { return entry.Name == name && entry.Location.Log == log }) {
+		if len(missing) == 0 || !s.Query.Interval.ContainsBatch(log, missing[0].End) || slices.ContainsFunc(s.entries, func(entry record.Entry) bool { return entry.Name == name && entry.Location.Log == log }) {
 			return nil
 		}
 		return []record.Entry{newUnreadableEntry(&Run{Log: log, LastBatchEnd: missing[0].End}, name)}

@@ -232,6 +232,9 @@ func (s *Search) addRanges(from source, table table) {
 
 func (s *Search) findObjects(from source, name string) (entries []record.Entry) {
 	from.visitRuns(tableObjects, name, 0, func(run Run) bool {
+		if !s.Query.Interval.ContainsBatch(run.Log, run.LastBatchEnd) {
+			return true
+		}
 		entries = s.appendVisible(entries, &run, everyOffset)
 		if s.deferLostRun() {
 			entries = append(entries, newUnreadableEntry(&run, name))

@@ -51,6 +51,8 @@ type instrument struct {
 	follower   frameChecker
 	position   []byte
 	isFinished bool
+	// acknowledgmentTimes is indexed by frame, and empty unless the profile limits the latency.
+	acknowledgmentTimes []time.Duration
 }
 
 // frameSource counts the frames that share one numbering.
@@ -61,6 +63,7 @@ type frameSource struct {
 // streamState is the state of all streams.
 type streamState struct {
 	instruments []*instrument
+	events      eventState
 	isStopping  bool
 	readerCount int
 }
@@ -99,19 +102,30 @@ func (s *simulation) startStreams() error {
 		s.streams.instruments = append(s.streams.instruments, i)
 		s.startInstrument(i)
 		for _, read := range []func(*client.Client, *instrument){s.followFrames, s.catFrames} {
-			reader, err := s.newClient(fmt.Sprint("reader-", s.streams.readerCount), s.profile.clientTimeout)
-			if err != nil {
+			if err := s.startStreamClient(func(store *client.Client) { read(store, i) }); err != nil {
 				return err
 			}
-			s.streams.readerCount++
-			s.control.Go(func() {
-				for ; !s.streams.isStopping; s.Sleep(s.DrawDuration(0, 4*time.Second)) {
-					read(reader.client, i)
-				}
-				s.streams.readerCount--
-			})
 		}
 	}
+	if s.profile.instrumentCount == 0 {
+		return nil
+	}
+	return s.startObjectEvents()
+}
+
+// startStreamClient repeats step with a client of its own until the streams stop.
+func (s *simulation) startStreamClient(step func(*client.Client)) error {
+	host, err := s.newClient(fmt.Sprint("reader-", s.streams.readerCount), s.profile.clientTimeout)
+	if err != nil {
+		return err
+	}
+	s.streams.readerCount++
+	s.control.Go(func() {
+		for ; !s.streams.isStopping; s.Sleep(s.DrawDuration(0, 4*time.Second)) {
+			step(host.client)
+		}
+		s.streams.readerCount--
+	})
 	return nil
 }
 
@@ -145,6 +159,9 @@ func (s *simulation) writeFrames(store *client.Client, i *instrument) error {
 	config.OnAcknowledgment = func(frames []client.Acknowledgment) error {
 		for _, frame := range frames {
 			s.checkAcknowledgment(&i.sources[source], frame, generateFrame(source, int(frame.Frame)), writeTimes[int(frame.Frame)])
+			if s.profile.limitsFrameLatency {
+				i.acknowledgmentTimes = append(i.acknowledgmentTimes, s.Now())
+			}
 		}
 		return nil
 	}
@@ -288,6 +305,8 @@ func (c *frameChecker) checkComplete(prefix string, sources []frameSource) error
 // readFrames checks frames until Cat ends, and returns its error. Only one that says that a receipt is lost is a violation.
 func (s *simulation) readFrames(ctx context.Context, store *client.Client, i *instrument, checker *frameChecker, position *client.Position, options ...client.CatOption) error {
 	acknowledged := slices.Clone(i.sources)
+	// A follower is current once it returns the last acknowledged frame.
+	isCurrent := false
 	for blob, err := range store.Cat(ctx, i.prefix, append(options, client.ResumeFrom(position))...) {
 		if errors.Is(err, client.ErrChecksumMismatch) || errors.Is(err, client.ErrDataLost) && strings.Contains(err.Error(), "had a receipt") {
 			s.failf("R31: a reader of %s fails: %w", i.prefix, err)
@@ -299,6 +318,14 @@ func (s *simulation) readFrames(ctx context.Context, store *client.Client, i *in
 			s.failf("%w", err)
 		}
 		position.Add(blob)
+		number := checker.nextNumbers[0] - 1
+		if s.profile.limitsFrameLatency && isCurrent && len(options) > 0 && number < len(i.acknowledgmentTimes) {
+			s.counters["stream: lag checked"]++
+			if lag := s.Now() - i.acknowledgmentTimes[number]; lag > maxFrameLatency {
+				s.failf("a follower got frame %d after %v, although only one server paused", number, lag)
+			}
+		}
+		isCurrent = isCurrent || number+1 >= len(i.acknowledgmentTimes)
 		s.counters["stream: frame read"]++
 		if !s.streams.isStopping && len(options) > 0 && s.DrawBool(0.03) {
 			return context.Canceled
@@ -360,5 +387,5 @@ func (s *simulation) checkStreams(auditor *clientHost) error {
 			return fmt.Errorf("R32: the spool of %s keeps %q", i.prefix, i.disk.ListFiles(streamSpoolPath))
 		}
 	}
-	return nil
+	return s.checkObjectEvents(auditor.client)
 }

@@ -27,7 +27,7 @@ func drawStreamProfile(s *scheduler.Scheduler) profile {
 }
 
 func TestStreamSeeds(t *testing.T) {
-	paths := []string{"duplicate: first record hidden by its acknowledgment", "stream: complete read checked", "stream: follower resumed", "stream: writer failed"}
+	paths := []string{"duplicate: first record hidden by its acknowledgment", "stream: complete read checked", "stream: follower resumed", "stream: object event", "stream: writer failed"}
 	for _, operation := range []string{"create", "write", "sync", "rename", "sync_directory", "remove", "read"} {
 		paths = append(paths, "stream: fault before the spool's "+operation)
 	}
@@ -54,7 +54,7 @@ func TestStreamsWaitForNoPausedServer(t *testing.T) {
 		p.failureTimeout, p.maxNetworkLatency = 0, min(p.maxNetworkLatency, time.Millisecond)
 		return p
 	}
-	runSeeds(t, createProfile, *seedCount/20, []string{"stream: latency checked"})
+	runSeeds(t, createProfile, *seedCount/20, []string{"stream: latency checked", "stream: lag checked"})
 }
 
 func TestSeedDeterminesTheStreams(t *testing.T) {

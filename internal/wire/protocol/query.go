@@ -49,6 +49,8 @@ type Query struct {
 	Delimited bool             `json:"delimited,omitempty"`
 	Request   record.RequestID `json:"request,omitzero"`
 	Key       record.Digest    `json:"key,omitzero"`
+	// Interval restricts QueryObjects. Servers before cluster.StreamFormat ignore it.
+	Interval LogInterval `json:"interval,omitzero"`
 	// Limit is 1 to MaxQueryLimit. A result with fewer entries is the last page.
 	Limit int `json:"limit"`
 	// IsOccupancy follows from the type of the request. See NewOccupancyQuery.

@@ -23,6 +23,7 @@ const (
 	TypeCompare        Type = 19 // CompareRequest, Receipt
 	TypeIndex          Type = 20 // IndexRequest, checksum (8 bytes) and data
 	TypeCancel         Type = 21 // the call ID of an earlier request (8 bytes), no response
+	TypeWatch          Type = 22 // WatchRequest, WatchResponse
 	TypeUsage          Type = 25 // UsageRequest, UsageResponse
 	TypeCopies         Type = 26 // cluster.EpochID, CopiesResponse
 	TypeOccupancy      Type = 27 // ListRequest with NewOccupancyQuery, ListResponse

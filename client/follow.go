@@ -1,0 +1,137 @@
+package client
+
+// This file is the source of a Cat with Follow, once that is current. The chains push the parts of known stream
+// writers straight to the assembler. Every other record only starts a scan, which orders it among the other writers.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// minScanInterval bounds the rate at which a busy prefix is listed.
+	minScanInterval = 4 * time.Millisecond
+	// A part that had a receipt, and is missing for lossCheckInterval, starts the scans that decide whether it is lost.
+	lossCheckInterval = time.Second
+)
+
+// follower is the state of prefixReader.followChains.
+type follower struct {
+	*prefixReader
+	subscription *subscription
+	// needsScan is true if a record is visible that only a scan which starts from now on is sure to find.
+	needsScan atomic.Bool
+	// scanResult is set when the running scan ends.
+	isScanning bool
+	scanResult atomic.Pointer[error]
+	scanTime   time.Time
+	// suspectedPart was missing at lossCheckTime.
+	suspectedPart record.RequestID
+	lossCheckTime time.Time
+}
+
+// followChains returns only an error. Scans run on a task of their own, so that a frame waits for no other chain.
+func (r *prefixReader) followChains(ctx context.Context) error {
+	f := &follower{prefixReader: r}
+	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, r.signal, f.acceptUpdate)
+	f.subscription.onUnsupported = f.requestScan
+	defer f.close()
+	for {
+		r.hasEvent.Store(false)
+		f.subscription.watchNewChains(func(context.Context, uint32) (protocol.LogCursor, error) { return protocol.LogCursor{}, nil })
+		if err := f.subscription.checkFailure(); err != nil {
+			return err
+		}
+		if err := f.collectScan(ctx); err != nil {
+			return err
+		}
+		delay := f.startScanIfDue()
+		if err := r.emitFrames(); err != nil {
+			return err
+		}
+		if err := r.output.emitFetched(); err != nil {
+			return err
+		}
+		// The output may have consumed the notification of an event.
+		if !r.hasEvent.Load() {
+			r.signal.Wait(context.Background(), min(delay, recheckInterval))
+		}
+	}
+}
+
+// close waits for the running scan, which uses the merger.
+func (f *follower) close() {
+	f.subscription.close()
+	for f.isScanning && f.scanResult.Load() == nil {
+		f.signal.Wait(context.Background(), recheckInterval)
+	}
+}
+
+func (f *follower) requestScan() {
+	f.needsScan.Store(true)
+	f.notifyOwner()
+}
+
+// acceptUpdate runs on a chain's task, and does not block.
+func (f *follower) acceptUpdate(_ context.Context, update *chainUpdate) error {
+	if update.NeedsListing {
+		f.requestScan()
+	}
+	for index := range update.Entries {
+		found := ordering.NewRecord(update.Entries[index].Name, &update.Entries[index])
+		isTaken, err := f.addKnownPart(found)
+		if err != nil {
+			return err
+		}
+		if isTaken {
+			f.scanner.addPushedChunk(found.File, rangeset.Range{Start: found.Offset, End: found.Offset + found.Length})
+		} else {
+			f.requestScan()
+		}
+	}
+	return nil
+}
+
+func (f *follower) collectScan(ctx context.Context) error {
+	result := f.scanResult.Swap(nil)
+	if result == nil {
+		return nil
+	}
+	f.isScanning = false
+	if *result != nil {
+		return *result
+	}
+	return f.endScan(ctx)
+}
+
+// startScanIfDue returns the time after which it must be called again.
+func (f *follower) startScanIfDue() (delay time.Duration) {
+	runtime := f.client.runtime
+	now := runtime.Now()
+	if now.Sub(f.lossCheckTime).Abs() >= lossCheckInterval {
+		suspected := f.findSuspectedPart()
+		if suspected == f.suspectedPart && suspected.Sequence > 0 {
+			f.needsScan.Store(true)
+		}
+		f.suspectedPart, f.lossCheckTime = suspected, now
+	}
+	if f.isScanning || !f.needsScan.Load() && !f.merger.HasPending() {
+		return lossCheckInterval
+	}
+	if delay := minScanInterval - now.Sub(f.scanTime).Abs(); delay > 0 {
+		return delay
+	}
+	f.needsScan.Store(false)
+	f.isScanning, f.scanTime = true, now
+	runtime.Go(func() {
+		f.scanResult.Store(new(f.scanChains(f.subscription.ctx)))
+		f.notifyOwner()
+	})
+	return lossCheckInterval
+}

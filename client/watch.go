@@ -1,0 +1,267 @@
+package client
+
+// This file keeps a subscription's requests at one chain. See journal/subscriptions.md.
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const (
+	// watchedMemberCount members hold a request each, so that no probe is needed to notice that one has failed.
+	watchedMemberCount = 2
+	// watchTimeout ends a request that a running server would have answered.
+	watchTimeout = protocol.WatchHoldTime + 5*time.Second
+	// outageRetryDelay separates two operations of a subscription, each of which has its own retries.
+	outageRetryDelay = 100 * time.Millisecond
+)
+
+// chainUpdate has what one chain has committed in an interval of its logs.
+type chainUpdate struct {
+	chain    uint32
+	interval protocol.LogInterval
+	protocol.WatchResponse
+}
+
+// subscription runs one task for each chain. Its owner must end with close.
+type subscription struct {
+	client *Client
+	ctx    context.Context
+	cancel context.CancelFunc
+	// query has neither an epoch nor a cursor.
+	query protocol.WatchRequest
+	// deliver gets consecutive intervals of each chain, on that chain's task. It may block.
+	deliver func(ctx context.Context, update *chainUpdate) error
+	// onUnsupported, unless nil, replaces the refusal of a server of an earlier release.
+	onUnsupported func()
+	// signal is the owner's. It is notified of a failure.
+	signal  platform.Signal
+	failure atomic.Pointer[error]
+	// chainSignals is indexed by chain, and belongs to the owner.
+	chainSignals []platform.Signal
+}
+
+func (c *Client) newSubscription(ctx context.Context, query protocol.WatchRequest, signal platform.Signal, deliver func(context.Context, *chainUpdate) error) *subscription {
+	ctx, cancel := context.WithCancel(ctx)
+	return &subscription{client: c, ctx: ctx, cancel: cancel, query: query, deliver: deliver, signal: signal}
+}
+
+// watchNewChains starts the tasks for the chains that the client's map has gained. prepare runs first, and returns a chain's cursor.
+//
+// A chain starts only after every other one has changed its epoch. The listing that follows such a change gets the new map.
+func (s *subscription) watchNewChains(prepare func(ctx context.Context, chain uint32) (protocol.LogCursor, error)) {
+	c := s.client
+	for id := uint32(len(s.chainSignals)); int(id) < len(c.topology.clusterMap.Load().Chains); id++ {
+		w := &chainWatch{subscription: s, chain: c.topology.findChain(id), signal: c.runtime.NewSignal()}
+		s.chainSignals = append(s.chainSignals, w.signal)
+		c.runtime.Go(func() {
+			var err error
+			if w.cursor, err = prepare(s.ctx, id); err == nil {
+				err = w.run()
+			}
+			s.failure.CompareAndSwap(nil, &err)
+			s.signal.Notify()
+		})
+	}
+}
+
+// checkFailure returns why the subscription must end, if it must.
+func (s *subscription) checkFailure() error {
+	if cause := s.client.findStopCause(s.ctx); cause != nil {
+		return newExpiryError(cause, protocol.Errorf(ErrUnavailable, "stopped waiting for new data"))
+	}
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (s *subscription) close() {
+	s.cancel()
+	for _, signal := range s.chainSignals {
+		signal.Notify()
+	}
+}
+
+// outageReporter lets the operations of a stream or a subscription outlast outages. It is safe for concurrent use.
+type outageReporter struct {
+	// report may be nil. It is called at most once per Config.Timeout.
+	report     func(error)
+	reportTime atomic.Pointer[time.Time]
+}
+
+// waitAfter returns nil once an operation that has failed with err should be repeated, and otherwise the error to end with.
+func (r *outageReporter) waitAfter(ctx context.Context, c *Client, err error) error {
+	if _, hasCode := errors.AsType[*Error](err); !hasCode || !isRetryable(classifyError(err).Code) || c.findStopCause(ctx) != nil {
+		return err
+	}
+	now := c.runtime.Now()
+	if last := r.reportTime.Load(); r.report != nil && (last == nil || now.Sub(*last).Abs() >= c.timeout) && r.reportTime.CompareAndSwap(last, &now) {
+		r.report(err)
+	}
+	return c.sleep(ctx, addJitter(c.runtime, outageRetryDelay))
+}
+
+// repeat calls operation until it succeeds, is refused for good, or ctx ends.
+func (r *outageReporter) repeat(ctx context.Context, c *Client, operation func() error) error {
+	for {
+		err := operation()
+		if err == nil {
+			return nil
+		}
+		if err := r.waitAfter(ctx, c, err); err != nil {
+			return err
+		}
+	}
+}
+
+// chainWatch asks the tail and the member before it, and delivers whichever answer comes first.
+type chainWatch struct {
+	*subscription
+	chain  *chainView
+	signal platform.Signal
+	// Everything up to cursor is delivered. That has had no record since quietStart.
+	cursor, quietStart protocol.LogCursor
+	// members is indexed by the distance from the tail.
+	members [watchedMemberCount]memberWatch
+}
+
+// memberWatch is the request at one member.
+type memberWatch struct {
+	call pooledCall
+	// epoch and after belong to the last request.
+	epoch cluster.EpochID
+	after protocol.LogCursor
+	// backoff is zero unless that has failed.
+	backoff   time.Duration
+	retryTime time.Time
+}
+
+// run returns only an error.
+func (w *chainWatch) run() error {
+	c := w.client
+	w.quietStart = w.cursor
+	defer w.chain.poller.unwatch(w.signal)
+	for index := range w.members {
+		defer w.abandonCall(&w.members[index])
+	}
+	for {
+		if err := w.checkFailure(); err != nil {
+			return err
+		}
+		for index := range w.members {
+			if err := w.collectResponse(&w.members[index]); err != nil {
+				return err
+			}
+		}
+		// Watching before loading ensures that no update is missed.
+		if !w.needsNewerEpoch() {
+			w.chain.poller.unwatch(w.signal)
+		} else if outcome := w.chain.poller.watch(w.signal); outcome.isFatal() {
+			return outcome.err
+		}
+		now := c.runtime.Now()
+		w.signal.Wait(w.ctx, min(w.sendRequests(now).Sub(now), watchTimeout))
+	}
+}
+
+// needsNewerEpoch reports whether no member that would announce the next epoch has answered its last request.
+func (w *chainWatch) needsNewerEpoch() bool {
+	projection := w.chain.projection.Load()
+	if projection == nil {
+		return true
+	}
+	for _, m := range w.members[:min(countReaders(projection), watchedMemberCount)] {
+		if m.backoff == 0 || m.epoch != projection.ID() {
+			return false
+		}
+	}
+	return true
+}
+
+// sendRequests returns the time by which it must be called again.
+func (w *chainWatch) sendRequests(now time.Time) (wakeTime time.Time) {
+	projection := w.chain.projection.Load()
+	wakeTime = now.Add(watchTimeout)
+	if projection == nil {
+		return now.Add(maxWait)
+	}
+	for rank := range min(countReaders(projection), watchedMemberCount) {
+		m := &w.members[rank]
+		if m.epoch != projection.ID() {
+			w.abandonCall(m)
+			*m = memberWatch{epoch: projection.ID()}
+		}
+		if m.call.Call == nil && now.Before(m.retryTime) && m.retryTime.Sub(now) <= 2*maxBackoff {
+			wakeTime = earlierTime(wakeTime, m.retryTime)
+			continue
+		}
+		if m.call.Call == nil {
+			request := w.query
+			request.Epoch, request.After, m.after = m.epoch, w.cursor, w.cursor
+			address := projection.Members[projection.FindMember(projection.Tail().Name)-rank].Address
+			m.call = w.client.pool.startTagged(admission.ExtractTag(w.ctx), address, protocol.TypeWatch, transport.EncodeJSON(request), nil, w.signal)
+		}
+		wakeTime = earlierTime(wakeTime, m.call.sendTime.Add(watchTimeout))
+	}
+	return wakeTime
+}
+
+func (w *chainWatch) abandonCall(m *memberWatch) {
+	if m.call.Call != nil {
+		m.call.Cancel()
+		body, _ := w.client.pool.finish(m.call, regularIdleTimeout)
+		body.Release()
+		m.call = pooledCall{}
+	}
+}
+
+// collectResponse ends the request of m if it has a result or is overdue.
+func (w *chainWatch) collectResponse(m *memberWatch) error {
+	c := w.client
+	if m.call.Call == nil || !m.call.IsDone() && c.runtime.Now().Sub(m.call.sendTime).Abs() < watchTimeout {
+		return nil
+	}
+	body, err := c.pool.finish(m.call, regularIdleTimeout)
+	m.call = pooledCall{}
+	update := &chainUpdate{chain: w.chain.id}
+	if err == nil {
+		err = update.Decode(body.Bytes)
+		body.Release()
+	}
+	if err != nil {
+		return w.recordFailure(m, classifyError(err))
+	}
+	m.backoff = 0
+	update.interval = protocol.LogInterval{Start: w.cursor, End: protocol.LogCursor{Log: m.epoch, Offset: update.EndOffset}}
+	// The other member may have delivered some of these records. This one is then asked for the rest.
+	if m.after.Compare(w.quietStart) < 0 || update.interval.End.Compare(w.cursor) <= 0 {
+		return nil
+	}
+	w.cursor = update.interval.End
+	if update.NeedsListing || len(update.Entries) > 0 {
+		w.quietStart = w.cursor
+	}
+	return w.deliver(w.ctx, update)
+}
+
+func (w *chainWatch) recordFailure(m *memberWatch, failure *Error) error {
+	c := w.client
+	c.topology.observeProjection(failure.Projection)
+	if failure.Code == ErrInvalidArgument && w.onUnsupported != nil {
+		w.onUnsupported()
+	} else if !isRetryable(failure.Code) {
+		return failure
+	}
+	m.backoff = min(max(2*m.backoff, minBackoff), maxBackoff)
+	m.retryTime = c.runtime.Now().Add(addJitter(c.runtime, m.backoff))
+	return nil
+}

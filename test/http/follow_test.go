@@ -1,0 +1,109 @@
+//go:build long
+
+package http_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
+)
+
+// feedLine is a frame, an object or a position.
+type feedLine struct {
+	Data           []byte
+	Name, Position string
+}
+
+// expectFeed calls write with each of three numbers, requires one line for it, and returns the next position.
+func (c caller) expectFeed(path string, firstNumber int, write func(text string)) string {
+	c.t.Helper()
+	write(fmt.Sprint(firstNumber))
+	opened, err := c.openRequest(http.MethodGet, path, nil)
+	testutil.RequireNoError(c.t, err)
+	defer opened.Body.Close()
+	lines := json.NewDecoder(opened.Body)
+	for number := firstNumber; ; {
+		var line feedLine
+		testutil.RequireNoError(c.t, lines.Decode(&line))
+		switch actual := string(line.Data) + strings.TrimPrefix(line.Name, "lab/run/"); {
+		case line.Position != "" && number == firstNumber+3:
+			return line.Position
+		case line.Position != "":
+		case actual != fmt.Sprint(number):
+			c.t.Fatalf("line = %+v with status %d, expected number %d", line, opened.StatusCode, number)
+		default:
+			if number++; number < firstNumber+3 {
+				write(fmt.Sprint(number))
+			}
+		}
+	}
+}
+
+func TestFeedsResumeFromTheirPositions(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{Chains: 2, RegistryNodes: 1}))
+	stream, err := c.Client.OpenStream(t.Context(), "lab/camera", client.StreamConfig{})
+	testutil.RequireNoError(t, err)
+	var framePosition, objectPosition string
+	for firstNumber := 0; firstNumber < 9; firstNumber += 3 {
+		framePosition = c.expectFeed("/v1/blobs/lab/camera?follow=true&position="+framePosition, firstNumber, func(text string) {
+			testutil.RequireNoError(t, stream.WriteFrame([]byte(text)))
+		})
+		objectPosition = c.expectFeed("/v1/new-objects/lab/?position="+objectPosition, firstNumber, func(text string) {
+			c.expectStatus(http.StatusCreated, http.MethodPut, "/v1/objects/lab/run/"+text, []byte("content"))
+		})
+	}
+	testutil.RequireNoError(t, stream.Close())
+	for _, path := range []string{
+		"/v1/new-objects/other/?position=" + objectPosition, "/v1/new-objects/lab/?position=" + framePosition, "/v1/new-objects/lab/?position=x", "/v1/new-objects/lab",
+		"/v1/blobs/lab/camera?follow=true&position=" + objectPosition, "/v1/blobs/lab/camera?position=" + framePosition,
+	} {
+		c.expectError(http.StatusBadRequest, "invalid_argument", http.MethodGet, path, nil)
+	}
+}
+
+// TestRevokedSubscriberGetsNoLaterRecord revokes a token while the servers hold its requests.
+func TestRevokedSubscriberGetsNoLaterRecord(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1, Secure: true}))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	config := c.ClientConfig()
+	var tokenID string
+	config.Token, tokenID = c.IssueToken(t, access.RoleRead, "lab")
+	subscriber, err := client.New(config)
+	testutil.RequireNoError(t, err)
+	defer subscriber.Close()
+	putObject := func(name string) {
+		_, err := c.Client.PutObject(ctx, name, strings.NewReader("content"))
+		testutil.RequireNoError(t, err)
+	}
+	putObject("lab/earlier")
+	for event, err := range subscriber.WatchObjects(ctx, "lab/", client.WatchConfig{}) {
+		if event.Name != "lab/earlier" {
+			if !errors.Is(err, client.ErrUnauthenticated) {
+				t.Errorf("event = %q, %v; expected unauthenticated", event.Name, err)
+			}
+			return
+		}
+		current, err := c.Client.ClusterMap(ctx)
+		testutil.RequireNoError(t, err)
+		next := current.Next()
+		next.RevokedTokens = append(next.RevokedTokens, tokenID)
+		testutil.RequireNoError(t, c.Client.ChangeClusterMap(ctx, next))
+		// Every server refuses the token after this time.
+		time.Sleep(3 * time.Second)
+		putObject("lab/later")
+	}
+}
