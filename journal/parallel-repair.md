@@ -82,4 +82,4 @@ because the scheduler sees neither the network nor a device that servers share, 
 
 - Batches come out of a pack slowly on a hard disk. That path serves servers without archive disks, other pack sizes, and one more case: segments on a lost log disk
   that a surviving catalog still names, because a pack can replace only extents whose rows can be listed.
-- Missing batches of one log are written by one task, so a server without archive disks fills a gap on one disk at a time.
+- Missing batches of one log were written by one task, until [repair-speed.md](repair-speed.md).

@@ -58,7 +58,6 @@ var openBugs = []bug{
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
-	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true},
 
 	// Clients and tools
