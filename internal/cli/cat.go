@@ -13,7 +13,6 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,6 +36,7 @@ type catCommand struct {
 	Follow       bool    `short:"f" help:"Wait for new blobs until interrupted. A writer's concurrent appends may come in commit order."`
 	Framed       bool    `help:"Write each blob or frame after its length as 8 little-endian bytes."`
 	PositionFile *string `placeholder:"PATH" help:"Record the written blobs in this file, and omit those that it has. SIGKILL repeats the last second's blobs."`
+	confirmFlag
 	incompleteFlag
 	timeFlags
 	clientFlags
@@ -55,14 +55,14 @@ func (c *catCommand) Run(env *environment) error {
 	}
 	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
 	output := newBlobOutput(env.stdout, c.JSON, c.Follow, "")
-	output.isFramed = c.Framed
+	output.isFramed, output.needsConfirmations = c.Framed, c.Confirm
 	ctx, release, err := output.openPosition(env, c.PositionFile)
 	if err != nil {
 		return err
 	}
 	defer release()
-	// Blobs in a pipe count as read.
-	if c.PositionFile == nil {
+	// Without --confirm, blobs in a pipe count as read.
+	if c.PositionFile == nil || c.Confirm {
 		enlargePipe(env.stdout)
 	}
 	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position), client.ReuseData()}
@@ -72,7 +72,11 @@ func (c *catCommand) Run(env *environment) error {
 	if c.AllowIncomplete {
 		options = append(options, client.AllowIncomplete())
 	}
-	err = c.withClient(func(store *client.Client) error {
+	return output.run(ctx, env.stdin, func(ctx context.Context) error { return c.writeBlobs(ctx, env, output, options) })
+}
+
+func (c *catCommand) writeBlobs(ctx context.Context, env *environment, output *blobOutput, options []client.CatOption) error {
+	err := c.withClient(func(store *client.Client) error {
 		if c.Follow {
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
 			options = append(options, client.Follow(), client.ReportOutages(env.warnOfOutage))
@@ -91,7 +95,7 @@ func (c *catCommand) Run(env *environment) error {
 	case err != nil && ctx.Err() != nil:
 		err = errInterrupted
 	}
-	return cmp.Or(c.adviseAllowIncomplete(err), output.close())
+	return c.adviseAllowIncomplete(err)
 }
 
 func (e *environment) warnOfOutage(err error) {
@@ -149,12 +153,13 @@ func handleHangup(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // blobOutput writes blobs, or the lines of new objects, to stdout.
 //
-// Invariant: position has only blobs that stdout has accepted completely.
+// Invariant: position has only blobs that end within consumedBytes.
 type blobOutput struct {
 	stdout io.Writer
 	// storedFile is stdout if that is a regular file, or else nil.
 	storedFile                     *os.File
 	isJSON, isFramed, isUnbuffered bool
+	needsConfirmations             bool
 	// isInFrame is true while the rest of a split frame is missing.
 	isInFrame bool
 	header    [frameHeaderBytes]byte
@@ -162,16 +167,19 @@ type blobOutput struct {
 	positionPath string
 
 	// buffered writes to the blobOutput itself, which counts writtenBytes.
-	buffered *bufio.Writer
-	// unwritten has the blobs that end after writtenBytes, and completeBytes is the end of the last other one.
-	unwritten                   []unwrittenItem
-	writtenBytes, completeBytes int64
+	buffered     *bufio.Writer
+	writtenBytes int64
 	// endOffset is where storedFile ended after the last write. No other writer's bytes follow the first sharedBytes of this run.
 	endOffset, sharedBytes int64
 
 	// mutex guards the other fields. It is not held during a write, which a consumer can block.
 	mutex    sync.Mutex
 	position client.Position
+	// consumedBytes is what stdout has accepted, or with needsConfirmations what the consumer has confirmed.
+	consumedBytes int64
+	// unconsumed has the blobs that end after consumedBytes, and completeBytes is the end of the last other one.
+	unconsumed    []outputItem
+	completeBytes int64
 	// savedPosition points to position, or to that of other items.
 	savedPosition any
 	// savedBytes is the end of the last blob in the position file.
@@ -182,7 +190,7 @@ type blobOutput struct {
 	saveError error
 }
 
-type unwrittenItem struct {
+type outputItem struct {
 	blob client.Blob
 	// addToPosition is nil for a blob.
 	addToPosition func()
@@ -305,14 +313,16 @@ func (o *blobOutput) writeBlob(blob client.Blob) error {
 		header = binary.LittleEndian.AppendUint64(o.header[:0], uint64(len(data))+uint64(blob.Remaining))
 	}
 	o.isInFrame = blob.Remaining > 0
-	return o.writeItem(unwrittenItem{blob: blob}, header, data, blob.HasReadySuccessor)
+	return o.writeItem(outputItem{blob: blob}, header, data, blob.HasReadySuccessor)
 }
 
 // writeItem writes header and data, which may both be empty. Unless o.isInFrame, they complete item.
-func (o *blobOutput) writeItem(item unwrittenItem, header, data []byte, hasReadySuccessor bool) error {
+func (o *blobOutput) writeItem(item outputItem, header, data []byte, hasReadySuccessor bool) error {
 	if o.positionPath != "" && !o.isInFrame {
 		item.endBytes = o.writtenBytes + int64(o.buffered.Buffered()+len(header)+len(data))
-		o.unwritten = append(o.unwritten, item)
+		o.mutex.Lock()
+		o.unconsumed = append(o.unconsumed, item)
+		o.mutex.Unlock()
 	}
 	_, _ = o.buffered.Write(header) // The next call repeats its error.
 	if _, err := o.buffered.Write(data); err != nil {
@@ -341,20 +351,29 @@ func (o *blobOutput) Write(data []byte) (int, error) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if !o.needsConfirmations {
+		o.consumedBytes = o.writtenBytes
+	}
+	return count, cmp.Or(err, o.completeItems())
+}
+
+// completeItems adds the consumed blobs to the position, and returns saveError. The caller holds mutex.
+func (o *blobOutput) completeItems() error {
 	completeCount := 0
-	for ; completeCount < len(o.unwritten) && o.unwritten[completeCount].endBytes <= o.writtenBytes; completeCount++ {
-		if item := &o.unwritten[completeCount]; item.addToPosition != nil {
+	for ; completeCount < len(o.unconsumed) && o.unconsumed[completeCount].endBytes <= o.consumedBytes; completeCount++ {
+		if item := &o.unconsumed[completeCount]; item.addToPosition != nil {
 			item.addToPosition()
 		} else {
 			o.position.Add(item.blob)
 		}
-		o.completeBytes = o.unwritten[completeCount].endBytes
+		o.completeBytes = o.unconsumed[completeCount].endBytes
 	}
-	o.unwritten = slices.Delete(o.unwritten, 0, completeCount)
+	clear(o.unconsumed[:completeCount])
+	o.unconsumed = o.unconsumed[completeCount:]
 	if completeCount > 0 && o.saveTimer == nil {
 		o.saveTimer = time.AfterFunc(positionSaveDelay, func() { _ = o.commitBlobs() }) // The next call repeats its error.
 	}
-	return count, cmp.Or(err, o.saveError)
+	return o.saveError
 }
 
 // commitBlobs syncs the output, and then saves the position.

@@ -2,7 +2,7 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
+	"context"
 	"iter"
 	"strings"
 
@@ -17,12 +17,13 @@ type followFlags struct {
 	Follow       bool     `short:"f" help:"With -r, print each object once, in any order, and wait for new ones until interrupted. --json then prints one line for each."`
 	Include      []string `sep:"none" placeholder:"PATTERN" help:"With --follow, print only the names below NAME_PREFIX that match, as in sync."`
 	PositionFile *string  `placeholder:"PATH" help:"With --follow, record the printed objects in this file, and omit those that it has."`
+	confirmFlag
 }
 
 func (c *listCommand) checkFollowFlags() error {
 	switch {
-	case !c.Follow && (len(c.Include) > 0 || c.PositionFile != nil):
-		return protocol.Errorf(protocol.InvalidArgument, "--include and --position-file need --follow")
+	case !c.Follow && (len(c.Include) > 0 || c.PositionFile != nil || c.Confirm):
+		return protocol.Errorf(protocol.InvalidArgument, "--include, --position-file and --confirm need --follow")
 	case c.Follow && (!c.Recursive || c.SHA256Sum || c.Until != nil):
 		return protocol.Errorf(protocol.InvalidArgument, "--follow needs -r, and excludes --sha256sum and --until")
 	}
@@ -37,21 +38,23 @@ func (c *listCommand) followObjects(env *environment, times timerange.Range) err
 	}
 	var position client.ObjectPosition
 	output := newBlobOutput(env.stdout, c.JSON, true, "")
-	output.savedPosition = &position
+	output.savedPosition, output.needsConfirmations = &position, c.Confirm
 	ctx, release, err := output.openPosition(env, c.PositionFile)
 	if err != nil {
 		return err
 	}
 	defer release()
-	err = c.withClient(func(store *client.Client) error {
-		return c.printEvents(store.WatchObjects(ctx, c.NamePrefix, client.WatchConfig{Start: &position, OnOutage: env.warnOfOutage}), output, &position, func(object client.Object) bool {
-			return (object.IsUnreadable || times.Contains(object.Time)) && filter.SelectsPath(c.cutDirectory(object.Name))
+	return output.run(ctx, env.stdin, func(ctx context.Context) error {
+		err := c.withClient(func(store *client.Client) error {
+			return c.printEvents(store.WatchObjects(ctx, c.NamePrefix, client.WatchConfig{Start: &position, OnOutage: env.warnOfOutage}), output, &position, func(object client.Object) bool {
+				return (object.IsUnreadable || times.Contains(object.Time)) && filter.SelectsPath(c.cutDirectory(object.Name))
+			})
 		})
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
 	})
-	if ctx.Err() != nil {
-		err = nil
-	}
-	return cmp.Or(err, output.close())
 }
 
 // cutDirectory returns name without the directory that NamePrefix is or lies in.
@@ -69,7 +72,7 @@ func (c *listCommand) printEvents(events iter.Seq2[client.ObjectEvent, error], o
 			err = printResult(&environment{stdout: &line}, c.JSON, event.Object, []string{formatObject(event.Object)})
 		}
 		if err == nil {
-			err = output.writeItem(unwrittenItem{addToPosition: func() { position.Add(event) }}, nil, line.Bytes(), event.HasReadySuccessor)
+			err = output.writeItem(outputItem{addToPosition: func() { position.Add(event) }}, nil, line.Bytes(), event.HasReadySuccessor)
 		}
 		if err != nil {
 			return err
