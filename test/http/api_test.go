@@ -243,14 +243,21 @@ func testDirectoryIndex(t *testing.T, c caller) {
 	}
 	c.PutObject(t, "tree2/d", nil)
 
-	var actual []string
-	index := c.expectStatus(200, "GET", "/v1/objects/tree/", nil, "Accept", "application/json")
-	for _, entry := range decodeJSON[map[string][]client.Object](t, index.body)["entries"] {
-		actual = append(actual, fmt.Sprint(entry.Name, " ", entry.Size))
+	for query, expected := range map[string][]string{
+		"":                {"tree/<i>.txt 3", "tree/sub/ 0", "tree/z 3", "tree/é ?#%/ 0"},
+		"?recursive=true": {"tree/<i>.txt 3", "tree/sub/a 3", "tree/sub/b 3", "tree/z 3", "tree/é ?#%/c 3"},
+	} {
+		var actual []string
+		index := c.expectStatus(200, "GET", "/v1/objects/tree/"+query, nil, "Accept", "application/json")
+		for _, entry := range decodeJSON[map[string][]client.Object](t, index.body)["entries"] {
+			actual = append(actual, fmt.Sprint(entry.Name, " ", entry.Size))
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("entries for query %q = %q, expected %q", query, actual, expected)
+		}
 	}
-	if expected := []string{"tree/<i>.txt 3", "tree/sub/ 0", "tree/z 3", "tree/é ?#%/ 0"}; !slices.Equal(actual, expected) {
-		t.Errorf("entries = %q, expected %q", actual, expected)
-	}
+	c.expectError(400, "invalid_argument", "GET", "/v1/objects/tree/?recursive=1", nil)
+	c.expectError(404, "not_found", "GET", "/v1/objects/tre/?recursive=true", nil)
 	if page := string(c.expectStatus(200, "GET", "/v1/objects/tree/", nil).body); !strings.Contains(page, `href="%3Ci%3E.txt">&lt;i&gt;.txt<`) {
 		t.Errorf("index lacks the escaped name:\n%s", page)
 	}

@@ -60,8 +60,15 @@ func (h *handler) listDirectory(x *exchange) error {
 	case name != "" && name != "html":
 		return protocol.Errorf(protocol.InvalidArgument, "query parameter format=%.100q is not html or json", name)
 	}
+	isRecursive, err := x.parseQueryFlag("recursive")
+	if err != nil {
+		return err
+	}
 	if err := x.Memory.GrowTo(frontend.ListingBytes); err != nil {
 		return err
+	}
+	if isRecursive {
+		return x.sendIndex(format, h.Client.ListObjects(x.Context, x.Name))
 	}
 	return x.sendIndex(format, h.Client.ListObjects(x.Context, x.Name, client.Delimited()))
 }
