@@ -27,7 +27,6 @@ var codeBlockPattern = regexp.MustCompile("(?s)```(sh|python)\n(.*?)```")
 type recipe struct {
 	tool, language, code string
 	expected             fileTree
-	moduleDirectory      string
 }
 
 // readCodeBlocks returns the one or two code blocks of a section.
@@ -48,24 +47,13 @@ func readCodeBlocks(t *testing.T, heading string) (recipes []recipe) {
 	return recipes
 }
 
-// loadRecipes returns the first and the last code block of each tool's section, and
-// makes deploy/chainstore_fsspec.py importable.
+// loadRecipes returns the first and the last code block of each tool's section.
 func loadRecipes(t *testing.T, f fixture) (open, secure []recipe) {
 	t.Helper()
-	module, err := os.ReadFile("../../deploy/chainstore_fsspec.py")
-	if err != nil {
-		t.Fatal(err)
-	}
-	// A copy keeps Python's cache out of the repository.
-	moduleDirectory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(moduleDirectory, "chainstore_fsspec.py"), module, 0o666); err != nil {
-		t.Fatal(err)
-	}
 	for tool, expected := range f.expectedOutputs {
 		recipes := readCodeBlocks(t, tool)
 		for index := range recipes {
 			recipes[index].expected = expected
-			recipes[index].moduleDirectory = moduleDirectory
 		}
 		open = append(open, recipes[0])
 		secure = append(secure, recipes[len(recipes)-1])
@@ -82,15 +70,22 @@ func findRecipe(recipes []recipe, tool string) recipe {
 // with wrong output. It may be called from any goroutine.
 func (r recipe) run(t *testing.T, variables ...string) error {
 	t.Helper()
+	interpreter := []string{"bash", "-euc"}
+	if r.language == "python" {
+		interpreter = []string{findPython(t), "-c"}
+		variables = slices.Clone(variables)
+		for index := range variables {
+			variables[index] = "CHAINSTORE_" + variables[index]
+		}
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), recipeTimeout)
 	defer cancel()
-	interpreter := map[string][]string{"sh": {"bash", "-euc"}, "python": {findCondaProgram(t, "python"), "-c"}}[r.language]
 	command := exec.CommandContext(ctx, interpreter[0], interpreter[1], r.code)
 	command.Dir = t.TempDir()
 	command.WaitDelay = time.Second
 	defer os.RemoveAll(command.Dir)
 	// Nothing else is inherited, so that no proxy or configuration of the user's applies.
-	command.Env = append([]string{"HOME=" + t.TempDir(), "PYTHONPATH=" + r.moduleDirectory, "PATH=" + os.Getenv("PATH") + ":" + filepath.Dir(findCondaProgram(t, "rclone"))}, variables...)
+	command.Env = append([]string{"HOME=" + t.TempDir(), "PATH=" + os.Getenv("PATH") + ":" + filepath.Dir(findCondaProgram(t, "rclone"))}, variables...)
 	output, err := command.CombinedOutput()
 	if ctx.Err() != nil {
 		t.Errorf("%s did not end within %v:\n%s", r.tool, recipeTimeout, output)

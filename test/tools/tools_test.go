@@ -12,8 +12,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +20,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
-	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
 // fewRetries makes rclone report a permanent failure sooner.
@@ -53,12 +50,7 @@ func TestSecureCluster(t *testing.T) {
 	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1, Secure: true})
 	f.upload(t, cluster)
 	listVariables := func(scope string) []string {
-		token, _ := cluster.IssueToken(t, access.RoleRead, scope)
-		tokenFile := filepath.Join(t.TempDir(), "token")
-		if err := os.WriteFile(tokenFile, []byte(token+"\n"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return append([]string{"URL=" + cluster.URL, "CA_FILE=" + cluster.CAFile(), "TOKEN_FILE=" + tokenFile}, fewRetries...)
+		return append([]string{"URL=" + cluster.URL, "CA_FILE=" + cluster.CAFile(), "TOKEN_FILE=" + writeReadToken(t, cluster, scope)}, fewRetries...)
 	}
 
 	expectSuccess(t, recipes, listVariables("lab1")...)

@@ -5,7 +5,7 @@ from pathlib import Path
 from unittest import mock
 
 import aiohttp, fsspec
-from chainstore_fsspec import ChainstoreFileSystem, UnsupportedCacheError
+from chainstore.filesystem import ChainstoreFileSystem, UnsupportedCacheError
 
 filesystem = ChainstoreFileSystem()
 entries = filesystem.find("lab1/run-7", detail=True)
@@ -78,18 +78,20 @@ refusing_socket.bind(("127.0.0.1", 0))
 class FailingFileSystem(ChainstoreFileSystem):
     def encode_url(self, name):
         url = super().encode_url(name)
-        return url.with_port(refusing_socket.getsockname()[1]) if name == directory + "/" else url
+        return url.with_port(refusing_socket.getsockname()[1]) if name == self.refused_name else url
 
 
 failing = FailingFileSystem()
-expect_error(aiohttp.ClientError, failing.find, "lab1/run-7")
-expect_error(aiohttp.ClientError, failing.glob, "lab1/run-7/**/*.txt")
-expect_error(aiohttp.ClientError, list, failing.walk("lab1/run-7"))
-expect_error(aiohttp.ClientError, failing.get, "lab1/run-7", str(Path.home() / "failing"), recursive=True)
+# Without maxdepth, the root's listing is the only one.
+for failing.refused_name, maxdepth in (directory + "/", 9), ("lab1/run-7/", None):
+    expect_error(aiohttp.ClientError, failing.find, "lab1/run-7", maxdepth=maxdepth)
+    expect_error(aiohttp.ClientError, failing.glob, "lab1/run-7/**/*.txt", maxdepth=maxdepth)
+    expect_error(aiohttp.ClientError, list, failing.walk("lab1/run-7"))
+    expect_error(aiohttp.ClientError, failing.get, "lab1/run-7", str(Path.home() / "failing"), recursive=True, maxdepth=maxdepth)
 
 
 def encode_refused_url(name):
-    return ChainstoreFileSystem.encode_url(None, name).with_port(refusing_socket.getsockname()[1])
+    return ChainstoreFileSystem.encode_url(filesystem, name).with_port(refusing_socket.getsockname()[1])
 
 
 def check_omitted_keys(mapper):
@@ -231,8 +233,8 @@ def check_interrupted_read():
 def check_killed_download(output_directory):
     is_paused = threading.Event()
     server = start_pausing_server(is_paused.set)
-    code = "import chainstore_fsspec; chainstore_fsspec.ChainstoreFileSystem().get_file('digits', 'digits')"
-    process = subprocess.Popen([sys.executable, "-c", code], cwd=output_directory, env={**os.environ, "URL": f"http://127.0.0.1:{server.server_port}"})
+    code = "import fsspec; fsspec.filesystem('chainstore').get_file('digits', 'digits')"
+    process = subprocess.Popen([sys.executable, "-c", code], cwd=output_directory, env={**os.environ, "CHAINSTORE_URL": f"http://127.0.0.1:{server.server_port}"})
     assert is_paused.wait(120)
     is_staging = any(os.path.realpath(path).startswith(os.path.realpath(output_directory)) for path in Path(f"/proc/{process.pid}/fd").iterdir())
     process.kill()
@@ -322,7 +324,7 @@ with tempfile.TemporaryDirectory() as output_directory:
 for protocol in "simplecache", "filecache":
     check_interrupted_download(protocol)
 # The same on a filesystem without O_TMPFILE.
-with mock.patch("chainstore_fsspec.create_unnamed_file", return_value=None), tempfile.TemporaryDirectory() as output_directory:
+with mock.patch("chainstore._download.create_unnamed_file", return_value=None), tempfile.TemporaryDirectory() as output_directory:
     check_download_destinations("lab1/run-7/d[1]/f", contents["d[1]/f"], Path(output_directory))
     check_interrupted_download("simplecache")
 

@@ -1,33 +1,42 @@
-"""An fsspec filesystem over chainstore's HTTP interface (docs/tools.md).
+"""The fsspec filesystem chainstore://, over the HTTP interface (docs/tools.md)."""
 
-It takes plain object names, and reads the variables URL, CA_FILE and TOKEN_FILE.
-"""
-
+import asyncio
+import bisect
 import contextlib
 import glob
 import os
 import pathlib
 import posixpath
 import re
-import shutil
 import ssl
 import urllib.parse
-import uuid
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from http import HTTPStatus
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import yarl
-from fsspec.asyn import AbstractAsyncStreamedFile, AsyncFileSystem, sync_wrapper
+from fsspec.asyn import AbstractAsyncStreamedFile, AsyncFileSystem, get_loop, sync_wrapper
 from fsspec.implementations.http import HTTPFileSystem
 from fsspec.implementations.local import make_path_posix, trailing_sep
 from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
-from fsspec.utils import check_contained, other_paths
+from fsspec.utils import check_contained, other_paths, stringify_path
+
+from ._download import stage_download
+from ._ranges import Span, batch_spans, format_range_header, merge_spans, parse_partial_content
 
 # aiohttp's default limits a whole request to 300 s, even while it makes progress.
 STALL_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=30, sock_read=300)
+# The default limit for the concurrent requests of one find or cat_ranges.
+CONCURRENT_REQUESTS = 32
+# cat_ranges reads through a gap up to this size by default, which costs the server less than another range.
+MAX_GAP_BYTES = 16 << 10
+# It stands for the end of an object whose size is unknown.
+MAX_OBJECT_BYTES = 1 << 62
+
+Argument = TypeVar("Argument")
+Result = TypeVar("Result")
 
 
 class UnsupportedCacheError(BaseException):
@@ -35,17 +44,41 @@ class UnsupportedCacheError(BaseException):
 
 
 class ChainstoreFileSystem(HTTPFileSystem):
-    def __init__(self, **options: Any) -> None:
-        if "TOKEN_FILE" in os.environ:
-            options["headers"] = {"Authorization": "Bearer " + pathlib.Path(os.environ["TOKEN_FILE"]).read_text().strip()}
-        if "CA_FILE" in os.environ:
-            options["ssl"] = ssl.create_default_context(cafile=os.environ["CA_FILE"])
+    """Takes object names, with or without chainstore://. The options default to CHAINSTORE_URL, CHAINSTORE_CA_FILE and CHAINSTORE_TOKEN_FILE."""
+
+    protocol = "chainstore"
+    _pid: int
+
+    def __init__(self, *, server_url: str | None = None, ca_file: str | os.PathLike[str] | None = None, token_file: str | os.PathLike[str] | None = None, **options: Any) -> None:
+        self.server_url = (server_url or os.environ.get("CHAINSTORE_URL", "")).strip().rstrip("/")
+        if not self.server_url.startswith(("http://", "https://")):
+            raise ValueError(f"server_url or CHAINSTORE_URL is {self.server_url!r}, expected a server's HTTP address such as http://127.0.0.1:7101")
+        if token_file := token_file or os.environ.get("CHAINSTORE_TOKEN_FILE"):
+            options["headers"] = {"Authorization": "Bearer " + pathlib.Path(token_file).read_text(encoding="utf-8-sig").strip()}
+        if ca_file := ca_file or os.environ.get("CHAINSTORE_CA_FILE"):
+            options["ssl"] = ssl.create_default_context(cafile=ca_file)
         # The server redirects a directory's name to its index, and aiohttp would decode the path on the way.
         options["allow_redirects"] = False
         # Inherited methods send their own requests, so only a callback sees every response.
         options["raise_for_status"] = check_response
         options["client_kwargs"] = {"timeout": STALL_TIMEOUT, **(options.get("client_kwargs") or {})}
         super().__init__(**options)
+
+    @property
+    def loop(self) -> Any:
+        """A forked process gets its own event loop and connections, where fsspec would refuse the call."""
+        if self._pid != os.getpid():
+            self._loop, self._session, self._pid = None if self.asynchronous else get_loop(), None, os.getpid()
+        return self._loop
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        """Keep a trailing slash, which selects a directory."""
+        return [cls._strip_protocol(name) for name in path] if isinstance(path, list) else stringify_path(path).removeprefix("chainstore://")
+
+    @classmethod
+    def _parent(cls, path: str) -> str:
+        return str(cls._strip_protocol(path)).rstrip("/").rpartition("/")[0]
 
     # HTTPFileSystem omits the request options in this method.
     async def _pipe_file(self, name: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
@@ -67,10 +100,10 @@ class ChainstoreFileSystem(HTTPFileSystem):
     async def _expand_path(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
         """Take every name literally, since the keys of any mapper arrive here too."""
         names = [path] if isinstance(path, str) else list(path)
-        return await super()._expand_path(names, recursive, maxdepth, assume_literal=True) if names else []
+        return list(await super()._expand_path(names, recursive, maxdepth, assume_literal=True)) if names else []
 
     def encode_url(self, name: str) -> yarl.URL:
-        return yarl.URL(os.environ["URL"] + "/v1/objects/" + urllib.parse.quote(name), encoded=True)
+        return yarl.URL(self.server_url + "/v1/objects/" + urllib.parse.quote(self._strip_protocol(name)), encoded=True)
 
     def _raise_not_found_for_status(self, response: aiohttp.ClientResponse, name: str) -> None:
         """Accept only a response about an object."""
@@ -91,9 +124,91 @@ class ChainstoreFileSystem(HTTPFileSystem):
     # HTTPFileSystem takes "?" literally, as the start of a query.
     _glob = AsyncFileSystem._glob
 
-    async def _list_directory(self, name: str) -> list[dict[str, Any]]:
+    async def _find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any) -> Any:
+        """List a whole tree with one request, and each level of a limited depth with concurrent ones."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth is {maxdepth}, expected at least 1")
+        name = self._strip_protocol(path)
+        root = name.rstrip("/")
+        try:
+            level = await self._list_directory(root, is_recursive=maxdepth is None)
+        except FileNotFoundError:
+            entries = [await self._info(name)] if await self._isfile(name) else []
+        else:
+            entries, depth = list(level), 1
+            # Servers of 2f5e6884 return directories in a recursive listing too.
+            while depth != maxdepth and (directories := [entry["name"] for entry in level if entry["type"] == "directory"]):
+                level = [entry for listing in await map_concurrently(self._list_directory, directories, self.batch_size) for entry in listing]
+                entries += level
+                depth += 1
+        found = {entry["name"]: entry for entry in entries if entry["type"] == "file"}
+        if withdirs:
+            for entry in entries:
+                directory = entry["name"] if entry["type"] == "directory" else entry["name"].rpartition("/")[0]
+                while directory and len(directory) >= len(root):
+                    found.setdefault(directory, describe_directory(directory))
+                    directory = directory.rpartition("/")[0]
+        return dict(sorted(found.items())) if detail else sorted(found)
+
+    async def _cat_ranges(
+        self, paths: list[str], starts: Any, ends: Any, max_gap: int | None = None, batch_size: int | None = None, on_error: str = "return", **options: Any,
+    ) -> list[bytes | Exception]:
+        """Select bytes as slices do. Near ranges are merged, and a request has many ranges of one object."""
+        if not isinstance(paths, list):
+            raise TypeError(f"paths is a {type(paths).__name__}, expected a list")
+        starts, ends = (bounds if isinstance(bounds, Iterable) else [bounds] * len(paths) for bounds in (starts, ends))
+        slices_by_name: dict[str, dict[int, slice]] = {}
+        for index, (name, start, end) in enumerate(zip(paths, starts, ends, strict=True)):
+            slices_by_name.setdefault(name, {})[index] = slice(start, end)
+        concurrency = get_concurrency(batch_size or self.batch_size)
+        results: dict[int, bytes | Exception] = {}
+
+        async def read_object(name: str) -> None:
+            slices = slices_by_name[name]
+            try:
+                contents = await self._read_slices(name, list(slices.values()), MAX_GAP_BYTES if max_gap is None else max(max_gap, 0), max(concurrency // len(slices_by_name), 1), options)
+                results.update(zip(slices, contents))
+            except Exception as error:
+                if on_error != "return":
+                    raise
+                results.update(dict.fromkeys(slices, error))
+
+        await map_concurrently(read_object, list(slices_by_name), concurrency)
+        return [results[index] for index in range(len(paths))]
+
+    async def _read_slices(self, name: str, slices: list[slice], max_gap_bytes: int, concurrency: int, options: dict[str, Any]) -> list[bytes]:
+        needs_size = any(min(bounds.start or 0, bounds.stop or 0) < 0 for bounds in slices)
+        size = get_readable_size(await self._info(name), "rb") if needs_size else MAX_OBJECT_BYTES
+        requested = [bounds.indices(size)[:2] for bounds in slices]
+        spans = merge_spans([(start, end) for start, end in requested if start < end], max_gap_bytes)
+        # The server reads the ranges of a request in turn, so they are spread over all concurrent requests.
+        batches = batch_spans(spans, -(-len(spans) // concurrency))
+        contents = [content for batch in await map_concurrently(lambda batch: self._fetch_spans(name, batch, options), batches, concurrency) for content in batch]
+        span_starts = [start for start, _ in spans]
+
+        def cut_range(start: int, end: int) -> bytes:
+            index = bisect.bisect_right(span_starts, start) - 1
+            return contents[index][start - span_starts[index] : end - span_starts[index]]
+
+        return [cut_range(start, end) if start < end else b"" for start, end in requested]
+
+    async def _fetch_spans(self, name: str, spans: list[Span], options: dict[str, Any]) -> list[bytes]:
+        options = {**self.kwargs, **options}
+        options["headers"] = {**options.get("headers", {}), "Range": format_range_header(spans)}
         session = await self.set_session()
-        url = self.encode_url((name.rstrip("/") + "/").lstrip("/")).with_query(format="json")
+        async with session.get(self.encode_url(name), **options) as response:
+            body = await response.read()
+        if response.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+            self._raise_not_found_for_status(response, name)
+        if response.status == HTTPStatus.PARTIAL_CONTENT:
+            return parse_partial_content(spans, response.headers.get("Content-Range"), body)
+        # The object is empty, or ends before the first span.
+        return [b""] * len(spans)
+
+    async def _list_directory(self, name: str, is_recursive: bool = False) -> list[dict[str, Any]]:
+        session = await self.set_session()
+        query = {"format": "json", "recursive": "true"} if is_recursive else {"format": "json"}
+        url = self.encode_url((self._strip_protocol(name).rstrip("/") + "/").lstrip("/")).with_query(query)
         with convert_connection_errors(name):
             async with session.get(url, **self.kwargs) as response:
                 check_status(response, name)
@@ -104,18 +219,19 @@ class ChainstoreFileSystem(HTTPFileSystem):
         ]
 
     async def _info(self, name: str, **_: Any) -> dict[str, Any]:
+        name = self._strip_protocol(name)
         session = await self.set_session()
         with convert_connection_errors(name):
             async with session.head(self.encode_url(name), **self.kwargs) as response:
                 check_status(response, name)
         if is_directory(response):
-            return {"name": name.rstrip("/"), "size": 0, "type": "directory"}
+            return describe_directory(name.rstrip("/"))
         return {"name": name, "size": response.content_length, "type": "file"}
 
     async def _find_type(self, name: str) -> str | None:
         """Return None if name is absent. A name that is both an object and a directory is a file."""
         try:
-            return (await self._info(name))["type"]
+            return str((await self._info(name))["type"])
         except FileNotFoundError:
             return None
 
@@ -152,6 +268,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
         return ChainstoreAsyncFile(self, name, **{**options, "cache_type": "none"})
 
     async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
+        name = self._strip_protocol(name)
         # fsspec would copy nothing and report no error.
         if isinstance(name, str) and not recursive and await self._isdir(name):
             raise IsADirectoryError(name)
@@ -183,7 +300,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
 class ChainstoreMap(FSMap):
     def getitems(self, keys: list[str], on_error: str = "raise") -> dict[str, Any]:
         if on_error != "omit":
-            return super().getitems(keys, on_error)
+            return dict(super().getitems(keys, on_error))
         return omit_missing_keys(super().getitems(keys, "return"), (KeyError,))
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -194,13 +311,40 @@ class ChainstoreMap(FSMap):
 class ChainstoreFile(AbstractBufferedFile):
     """Each request states its offsets, so an interrupted read cannot affect a later one."""
 
-    def _fetch_range(self, start: int, end: int) -> bytes:
+    def _fetch_range(self, start: int, end: int) -> Any:
         return self.fs.cat_file(self.path, min(start, self.size), min(end, self.size), **self.kwargs)
 
 
 class ChainstoreAsyncFile(AbstractAsyncStreamedFile):
-    async def _fetch_range(self, start: int, end: int) -> bytes:
+    async def _fetch_range(self, start: int, end: int) -> Any:
         return await self.fs._cat_file(self.path, min(start, self.size), min(end, self.size), **self.kwargs)
+
+
+def get_concurrency(batch_size: int | None) -> int:
+    """fsspec's batch_size is -1 for no limit, which aiohttp's connection pool has anyway."""
+    return batch_size if batch_size and batch_size > 0 else CONCURRENT_REQUESTS
+
+
+async def map_concurrently(function: Callable[[Argument], Awaitable[Result]], arguments: list[Argument], batch_size: int | None) -> list[Result]:
+    """Return the results in order. The first exception cancels the other calls."""
+    results: dict[int, Result] = {}
+    remaining = enumerate(arguments)
+
+    async def run_calls() -> None:
+        for index, argument in remaining:
+            results[index] = await function(argument)
+
+    tasks = [asyncio.create_task(run_calls()) for _ in range(min(get_concurrency(batch_size), len(arguments)))]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+    return [results[index] for index in range(len(arguments))]
+
+
+def describe_directory(name: str) -> dict[str, Any]:
+    return {"name": name, "size": 0, "type": "directory"}
 
 
 def check_distinct_destinations(names: list[str], destinations: list[Any]) -> None:
@@ -216,7 +360,7 @@ def get_readable_size(info: dict[str, Any], mode: str) -> int:
         raise NotImplementedError(f"cannot open {info['name']!r} with mode={mode!r}; files are read-only")
     if info["type"] == "directory":
         raise IsADirectoryError(info["name"])
-    return info["size"]
+    return int(info["size"])
 
 
 def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Exception], ...]) -> dict[str, bytes]:
@@ -250,55 +394,10 @@ async def check_response(response: aiohttp.ClientResponse) -> None:
             raise IsADirectoryError(name)
     elif response.status >= HTTPStatus.MULTIPLE_CHOICES:
         response.close()
-        raise aiohttp.ClientError(f"the request for {name!r} got status {response.status} with Location {location!r}; correct the variable URL")
+        raise aiohttp.ClientError(f"the request for {name!r} got status {response.status} with Location {location!r}; correct server_url or CHAINSTORE_URL")
     elif "Range" in response.request_info.headers and response.status != HTTPStatus.PARTIAL_CONTENT and response.content_length != 0:
         response.close()
         raise aiohttp.ClientError(f"the request for a range of {name!r} got status {response.status}, expected 206")
-
-
-@contextlib.contextmanager
-def stage_download(local_path: Any) -> Iterator[Any]:
-    """Yield a temporary file whose content reaches local_path only on success: fsspec's caches treat any existing file as complete."""
-    if not can_stage_download(local_path):
-        yield local_path
-        return
-    temporary_path = pathlib.Path(local_path).with_name(f".chainstore-{uuid.uuid4().hex}.tmp")
-    descriptor = create_unnamed_file(temporary_path.parent)
-    try:
-        with open(temporary_path if descriptor is None else descriptor, "w+b") as file:
-            yield file
-            file.flush()
-            if descriptor is not None:
-                with contextlib.suppress(FileExistsError):
-                    # Before Python 3.13, only src_dir_fd makes os.link follow the symbolic link.
-                    os.link(f"/proc/self/fd/{descriptor}", local_path, src_dir_fd=descriptor)
-                    return
-            if os.path.exists(local_path):
-                # Copying preserves the owner, mode and hard links. Truncating last lets a concurrent reader of the same object see all bytes.
-                with open(local_path, "r+b") as destination:
-                    file.seek(0)
-                    shutil.copyfileobj(file, destination)
-                    destination.truncate()
-                return
-        os.replace(temporary_path, local_path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-
-
-def create_unnamed_file(directory: pathlib.Path) -> int | None:
-    """Return the descriptor of a file that a killed process cannot leave behind. Only Linux has those, and not on NFS."""
-    try:
-        return os.open(directory, os.O_TMPFILE | os.O_RDWR, 0o666)
-    except (AttributeError, OSError):
-        return None
-
-
-def can_stage_download(local_path: Any) -> bool:
-    """Return whether local_path is in a writable directory, and is absent or a regular file with read and write access."""
-    if not isinstance(local_path, (str, pathlib.PurePath)) or os.path.islink(local_path):
-        return False
-    is_absent_or_regular = not os.path.exists(local_path) or (os.path.isfile(local_path) and os.access(local_path, os.R_OK | os.W_OK))
-    return is_absent_or_regular and os.access(os.path.dirname(local_path) or ".", os.W_OK)
 
 
 @contextlib.contextmanager

@@ -1,0 +1,191 @@
+"""The stream writer, over 'chainstore stream --framed'."""
+
+import atexit
+import dataclasses
+import errno
+import json
+import threading
+from collections.abc import Callable
+from types import TracebackType
+from typing import TYPE_CHECKING, Self
+
+from ._buffers import view_bytes
+from ._pipes import splice_pages
+from ._process import Command
+from .errors import ChainstoreError, InvalidArgumentError
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+FRAME_HEADER_BYTES = 8
+# Up to this size, copying a frame behind its header costs less than a second system call.
+MAX_JOINED_BYTES = 32 << 10
+ACKNOWLEDGMENT_BUFFER_BYTES = 64 << 10
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Receipt:
+    """A stored range of a file, for Client.read_range."""
+
+    file: str
+    offset: int
+    length: int
+    checksum: str
+    copies: int
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Acknowledgment:
+    """The frame with this number, and every earlier one, is saved. The receipts hold its bytes in order."""
+
+    frame: int
+    receipts: tuple[Receipt, ...]
+
+
+class Stream:
+    """Stores frames in order. Create it with Client.open_stream. Threads may share it, but processes may not."""
+
+    next_frame: int
+    """The number of the next frame. It starts at 0, or where the spool's previous writer has stopped."""
+    last_acknowledged_frame: int | None
+    """The highest number of a frame that is saved, or None before the first acknowledgment."""
+    window_bytes: int
+    """The limit of the child process's memory for frames without a receipt."""
+
+    def __init__(self, command: Command, on_acknowledgment: Callable[[Acknowledgment], object] | None) -> None:
+        self._command = command
+        self._on_acknowledgment = on_acknowledgment
+        # _write_lock guards stdin, next_frame and _is_in_frame.
+        self._write_lock = threading.Lock()
+        # _is_in_frame stays true after an interrupted write, since the next frame's bytes would complete that frame.
+        self._is_in_frame = False
+        # _progress signals a change of last_acknowledged_frame or _has_ended. _error is final once _has_ended is true.
+        self._progress = threading.Condition()
+        self._has_ended = False
+        self._error: BaseException | None = None
+        self.last_acknowledged_frame = None
+        try:
+            start_line = command.stdout.readline()
+            if not start_line:
+                raise command.wait_for_exit() or ChainstoreError(f"{command.name} has printed nothing")
+        except BaseException:
+            command.close()
+            raise
+        start = json.loads(start_line)
+        self.next_frame = self._first_frame = start["next_frame"]
+        self.window_bytes = start["window_bytes"]
+        self._thread = threading.Thread(target=self._watch_command, name="chainstore-acknowledgments", daemon=True)
+        self._thread.start()
+        atexit.register(self.close)
+
+    def write(self, frame: "Buffer") -> int:
+        """Send the bytes of frame in row-major order, and return its number. The caller may then reuse the buffer.
+
+        It blocks only while the window or the spool is full. The frame is not saved until it is acknowledged.
+        """
+        self._check_caller()
+        data = view_bytes(frame)
+        header = len(data).to_bytes(FRAME_HEADER_BYTES, "little")
+        with self._write_lock:
+            if self._error:
+                raise self._error
+            if self._command.stdin.closed:
+                raise ValueError("the stream is closed")
+            if self._is_in_frame:
+                raise ValueError(f"the write of frame {self.next_frame} was interrupted; close the stream and open another")
+            self._is_in_frame = True
+            if len(data) <= MAX_JOINED_BYTES:
+                self._send_bytes(header + data)
+            else:
+                self._send_bytes(header)
+                self._send_bytes(splice_pages(self._command.stdin, data))
+            self.next_frame += 1
+            self._is_in_frame = False
+            return self.next_frame - 1
+
+    def _send_bytes(self, data: bytes | memoryview) -> None:
+        try:
+            while (sent_bytes := self._command.stdin.write(data)) < len(data):
+                data = memoryview(data)[sent_bytes:]
+        except OSError as error:
+            # Windows reports a closed pipe as EINVAL. A signal handler can raise any other OSError.
+            if error.errno not in (errno.EPIPE, errno.EINVAL):
+                raise
+            self._wait_for_end()
+            raise self._error or error from None
+
+    def flush(self, timeout_seconds: float | None = None) -> None:
+        """Wait until every frame that this stream has written is acknowledged. After a TimeoutError the stream continues."""
+        self._check_caller()
+        last_frame = self.next_frame - 1
+        with self._progress:
+            if not self._progress.wait_for(lambda: self._is_acknowledged(last_frame) or self._has_ended, timeout_seconds):
+                raise TimeoutError(f"frame {last_frame} is not acknowledged after {timeout_seconds} s; last_acknowledged_frame is {self.last_acknowledged_frame}")
+            if not self._is_acknowledged(last_frame):
+                raise self._error or ChainstoreError(f"{self._command.name} has ended before it acknowledged frame {last_frame}")
+
+    def close(self) -> None:
+        """Wait until every whole frame, also of the spool, is acknowledged, or raise the stream's error. An interruption abandons the rest."""
+        if self._command.is_inherited:
+            return
+        self._check_caller()
+        try:
+            with self._write_lock:
+                self._command.close_stdin()
+            self._wait_for_end()
+        finally:
+            atexit.unregister(self.close)
+            self._command.kill()
+            self._wait_for_end()
+            self._command.close()
+        # The command refuses the rest of an interrupted frame, for which write has already raised an exception.
+        if self._error and not (self._is_in_frame and isinstance(self._error, InvalidArgumentError) and self._is_acknowledged(self.next_frame - 1)):
+            raise self._error
+
+    def _is_acknowledged(self, frame_number: int) -> bool:
+        """Return True also for a frame of an earlier writer."""
+        return frame_number < self._first_frame or (self.last_acknowledged_frame is not None and self.last_acknowledged_frame >= frame_number)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None) -> None:
+        """Close the stream, so that an exception in the block loses none of the frames that it has written."""
+        self.close()
+
+    def _check_caller(self) -> None:
+        self._command.check_owner()
+        if threading.get_ident() == self._thread.ident and not self._has_ended:
+            raise RuntimeError("on_acknowledgment must not call write, flush or close, which wait for it")
+
+    def _wait_for_end(self) -> None:
+        # Before Python 3.13, an interrupted Thread.join takes the thread for ended.
+        with self._progress:
+            self._progress.wait_for(lambda: self._has_ended)
+
+    def _watch_command(self) -> None:
+        try:
+            self._read_acknowledgments()
+            self._error = self._command.wait_for_exit()
+        except BaseException as error:
+            self._error = error
+            self._command.kill()
+        with self._progress:
+            self._has_ended = True
+            self._progress.notify_all()
+
+    def _read_acknowledgments(self) -> None:
+        """Parse only the last line of each read, unless on_acknowledgment needs all."""
+        unparsed = b""
+        while chunk := self._command.stdout.read(ACKNOWLEDGMENT_BUFFER_BYTES):
+            lines, _, unparsed = (unparsed + chunk).rpartition(b"\n")
+            if not lines:
+                continue
+            selected_lines = lines.replace(b"\n", b",") if self._on_acknowledgment else lines.rpartition(b"\n")[2]
+            entries = json.loads(b"[" + selected_lines + b"]")
+            if self._on_acknowledgment:
+                for entry in entries:
+                    self._on_acknowledgment(Acknowledgment(entry["frame"], tuple(Receipt(**receipt) for receipt in entry["receipts"])))
+            with self._progress:
+                self.last_acknowledged_frame = entries[-1]["frame"]
+                self._progress.notify_all()
