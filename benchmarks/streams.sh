@@ -2,7 +2,8 @@
 # Prints one line for each figure of one stream writer and its readers, with TLS. Each case has a new cluster.
 # Needs jq, and about four times GIGABYTES of tmpfs.
 # Usage: streams.sh BINARY TMPFS_DIRECTORY [CASE_PATTERN]
-# Environment: BASE_PORT (7100), CHAINS (4), GIGABYTES of payload per case (16), FAULT_RATE of 8 MiB frames/s (150).
+# Environment: BASE_PORT (7100), CHAINS (4), GIGABYTES of payload per case (16), FAULT_RATE of 8 MiB frames/s (150),
+# and PYTHON, an interpreter with the package chainstore, NumPy and s3fs, which adds the cases python-*.
 set -euo pipefail
 binary=$1 parent=$2 case_pattern=${3:-.} base_port=${BASE_PORT:-7100} gigabytes=${GIGABYTES:-16}
 TIMEFORMAT='%R %U %S'
@@ -11,7 +12,7 @@ TIMEFORMAT='%R %U %S'
 run_case() (
   [[ $1 =~ $case_pattern ]] || exit 0
   directory=$(mktemp -d -p "$parent")
-  "$binary" dev --dir "$directory" --chains "${CHAINS:-4}" --base-port "$base_port" --secure >"$directory/dev.log" 2>&1 &
+  "$binary" dev --dir "$directory" --chains "${CHAINS:-4}" --base-port "$base_port" --secure ${PYTHON:+--s3} >"$directory/dev.log" 2>&1 &
   cluster_pid=$!
   trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
   until [[ -f $directory/cluster.json ]]; do
@@ -82,6 +83,12 @@ measure_fault() {
   wait $!
 }
 
+run_python() {
+  CHAINSTORE_URL=https://$(jq -r '.nodes[0].http_address' "$directory/cluster.json") AWS_ENDPOINT_URL=https://$(jq -r '.nodes[0].s3_address' "$directory/cluster.json") \
+    AWS_CA_BUNDLE=$CHAINSTORE_CA_FILE AWS_SHARED_CREDENTIALS_FILE=$directory/admin.s3-credentials AWS_DEFAULT_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true \
+    BINARY=$binary "$PYTHON" "$(dirname "$0")/python_package.py" "$@"
+}
+
 run_case 8m run_bench --stream --profile 8m
 run_case 8m-unordered run_bench --profile 8m --in-flight 32 --verify-every 20
 run_case 4k run_bench --stream --profile 4k
@@ -93,3 +100,8 @@ for fault in pause kill slow; do
   run_case "$fault-head" measure_fault "${fault}_server" 0
   run_case "$fault-tail" measure_fault "${fault}_server" 2
 done
+if [[ -n ${PYTHON:-} ]]; then
+  run_case python-8m run_python frames $((8 << 20)) $((gigabytes << 30))
+  run_case python-4k run_python frames 4096 $((gigabytes << 28))
+  run_case python-filesystem run_python filesystem
+fi
