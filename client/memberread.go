@@ -12,6 +12,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// maxSmallReadBytes is below the pieces of a long read, whose latency on a slow link says nothing about a member.
+const maxSmallReadBytes = minPieceBytes / 2
+
 // chainReaders is what a client has measured of the members of one chain. A member's
 // rank is its distance from the tail. It is safe for concurrent use.
 type chainReaders struct {
@@ -52,7 +55,7 @@ func isServedByMembers(requestType protocol.Type) bool {
 // isMeasured reports whether the latency of e's request shows the load of a member, and not the size of the response.
 func (e *exchange) isMeasured() bool {
 	requestType, _, _ := e.request.describe()
-	return requestType == protocol.TypeRead && e.sizeBytes < placement.LargeBlobBytes
+	return requestType == protocol.TypeRead && e.sizeBytes <= maxSmallReadBytes
 }
 
 // readFromMembers advances e.memberRead, and ends e if a member has decided the request. It returns the time by
@@ -73,7 +76,7 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 	if m.epoch != projection.Epoch {
 		e.cancelMemberRead()
 		*m = memberRead{epoch: projection.Epoch}
-		if e.callCount == 0 && e.sizeBytes < placement.LargeBlobBytes {
+		if e.callCount == 0 && e.sizeBytes <= maxSmallReadBytes {
 			e.askPreferredMember(projection, now)
 		}
 	}
@@ -114,7 +117,7 @@ func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) 
 		return wakeTime
 	}
 	isDue := e.suspicion.isSilent || e.err != nil && !e.isLocalError && !e.isInFlight()
-	if !isDue && e.isInFlight() && e.sizeBytes < placement.LargeBlobBytes {
+	if !isDue && e.isInFlight() && e.sizeBytes <= maxSmallReadBytes {
 		e.chain.readers.update(projection.Epoch, func(selector *placement.ReaderSelector) {
 			wakeTime = e.call.sendTime.Add(selector.SelectHedgeDelay(rank, e.isMeasured()))
 		})

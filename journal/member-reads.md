@@ -30,4 +30,6 @@ A listing of a prefix that has an uncommitted append on the stalled chain still 
 The first version timed a hedge by the latency of the member that was asked first. A sample of a paused member then raised that latency threefold each time, and with it the next sample's wait.
 The delay now follows the member that would be asked second, which also keeps equally slow hard disks from getting every read twice.
 
+Hedges first applied to reads below 256 KiB. On a link of 8 Mbit/s that included the pieces of a download, which then transferred 1.155 bytes per byte. The limit is now 64 KiB.
+
 The simulation and the independent check send half of their reads to a random member.

@@ -3,9 +3,7 @@
 package cluster_test
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/testing/scenario"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
@@ -29,10 +27,11 @@ func TestStoredBytesAreReadWhileTheTailIsUnreachable(t *testing.T) {
 		if downloaded := f.Client.GetObject(f.ctx, "object"); downloaded.Error != "" || downloaded.Result != stored.Result {
 			t.Errorf("download = %v, expected %+v", &downloaded, stored.Result)
 		}
-		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
-		defer cancel()
-		if read := f.Client.Read(ctx, blob.Name, blob.Offset+blob.Length, 1); read.Error != protocol.Unavailable {
-			t.Errorf("read beyond the end = %v, expected %q", &read, protocol.Unavailable)
+		if read := f.Client.Read(f.ctx, blob.Name, blob.Offset+blob.Length, 1); read.Error != protocol.Unwritten {
+			t.Errorf("read beyond the end = %v, expected %q", &read, protocol.Unwritten)
+		}
+		if listing := f.Client.ListObjects(f.ctx, ""); listing.Error != "" || len(listing.Entries) != 1 {
+			t.Errorf("listing = %v, expected one object", &listing)
 		}
 	})
 }
