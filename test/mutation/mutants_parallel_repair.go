@@ -16,6 +16,9 @@ var _ = registerMutants([]mutant{
 	{"R18", "Jobs exceed their memory", testID{repairPackage, "TestJobsAreLimitedByDisksAndMemory"}, []edit{
 		{"server/repair/schedule.go", " && p.sumJobMemory()+jobMemoryBytes[next.kind] <= p.MemoryBytes", ""},
 	}},
+	{"R18", "A verification repairs at full speed", testID{repairPackage, "TestUnpacedPassRunsOneJobOfAKind"}, []edit{
+		{"server/repair/schedule.go", "p.pacer != nil && ", ""},
+	}},
 	{"R18", "Repair ignores the latency of appends", testID{repairPackage, "TestRateFollowsTheLatencyOfAppends"}, []edit{
 		{"server/repair/rate.go", "minimumStep = 0.7", "minimumStep = 1"},
 	}},

@@ -45,13 +45,14 @@ func (p *pass) startJobs() {
 
 // admitJob reports whether memory, a local disk and a source's disk are free for next, and sets next.selected.
 // One job for a pack and one for batches need no free memory or local disk, so that repair always proceeds.
+// A pass without a pacer gets no others, because it runs beside the background one, whatever the appends' latency.
 func (p *pass) admitJob(next *job, limits jobLimits) bool {
 	isPack, limit := next.kind == packJob, limits.batchCount
 	if isPack {
 		limit = limits.packCount
 	}
 	runningCount := p.countRunning(func(running *job) bool { return (running.kind == packJob) == isPack })
-	hasCapacity := runningCount == 0 || runningCount < limit && p.sumJobMemory()+jobMemoryBytes[next.kind] <= p.MemoryBytes
+	hasCapacity := runningCount == 0 || p.pacer != nil && runningCount < limit && p.sumJobMemory()+jobMemoryBytes[next.kind] <= p.MemoryBytes
 	return hasCapacity && (isPack || p.err == nil) && p.countRunning(next.overlaps) == 0 && p.selectFile(next)
 }
 

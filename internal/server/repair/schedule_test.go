@@ -32,7 +32,7 @@ func TestJobsAreLimitedByDisksAndMemory(t *testing.T) {
 		{"unknown files", gapJob, nil, many, 3 * jobMemoryBytes[gapJob], map[Source]int{nil: 3}},
 		{"no capacity", packJob, fast, jobLimits{}, 0, map[Source]int{first: 1}},
 	} {
-		p := &pass{Repairer: &Repairer{Config: Config{MemoryBytes: testCase.memoryBytes}}}
+		p := &pass{Repairer: &Repairer{Config: Config{MemoryBytes: testCase.memoryBytes}}, pacer: &pacer{}}
 		actual := map[Source]int{}
 		for start := range uint64(50) {
 			next := &job{kind: testCase.kind, ranges: rangeset.Set{{Start: start, End: start + 1}}, candidates: testCase.candidates}
@@ -44,6 +44,17 @@ func TestJobsAreLimitedByDisksAndMemory(t *testing.T) {
 		if !reflect.DeepEqual(actual, testCase.expected) {
 			t.Errorf("%s: jobs by source = %v, expected %v", testCase.name, actual, testCase.expected)
 		}
+	}
+}
+
+func TestUnpacedPassRunsOneJobOfAKind(t *testing.T) {
+	p := &pass{Repairer: &Repairer{Config: Config{MemoryBytes: DefaultMemoryBytes}}}
+	for start, expected := range []bool{true, false} {
+		next := &job{kind: gapJob, ranges: rangeset.Set{{Start: uint64(start), End: uint64(start + 1)}}}
+		if actual := p.admitJob(next, jobLimits{100, 100}); actual != expected {
+			t.Errorf("job %d is admitted = %t, expected %t", start, actual, expected)
+		}
+		p.running = append(p.running, next)
 	}
 }
 
