@@ -42,6 +42,7 @@ type subscription struct {
 	deliver func(ctx context.Context, update *chainUpdate) error
 	// onUnsupported, unless nil, replaces the refusal of a server of an earlier release.
 	onUnsupported func()
+	outages       *outageReporter
 	// signal is the owner's. It is notified of a failure.
 	signal  platform.Signal
 	failure atomic.Pointer[error]
@@ -49,9 +50,9 @@ type subscription struct {
 	chainSignals []platform.Signal
 }
 
-func (c *Client) newSubscription(ctx context.Context, query protocol.WatchRequest, signal platform.Signal, deliver func(context.Context, *chainUpdate) error) *subscription {
+func (c *Client) newSubscription(ctx context.Context, query protocol.WatchRequest, outages *outageReporter, signal platform.Signal, deliver func(context.Context, *chainUpdate) error) *subscription {
 	ctx, cancel := context.WithCancel(ctx)
-	return &subscription{client: c, ctx: ctx, cancel: cancel, query: query, deliver: deliver, signal: signal}
+	return &subscription{client: c, ctx: ctx, cancel: cancel, query: query, deliver: deliver, outages: outages, signal: signal}
 }
 
 // watchNewChains starts the tasks for the chains that the client's map has gained. prepare runs first, and returns a chain's cursor.
@@ -103,11 +104,15 @@ func (r *outageReporter) waitAfter(ctx context.Context, c *Client, err error) er
 	if _, hasCode := errors.AsType[*Error](err); !hasCode || !isRetryable(classifyError(err).Code) || c.findStopCause(ctx) != nil {
 		return err
 	}
+	r.reportIfDue(c, err)
+	return c.sleep(ctx, addJitter(c.runtime, outageRetryDelay))
+}
+
+func (r *outageReporter) reportIfDue(c *Client, err error) {
 	now := c.runtime.Now()
 	if last := r.reportTime.Load(); r.report != nil && (last == nil || now.Sub(*last).Abs() >= c.timeout) && r.reportTime.CompareAndSwap(last, &now) {
 		r.report(err)
 	}
-	return c.sleep(ctx, addJitter(c.runtime, outageRetryDelay))
 }
 
 // repeat calls operation until it succeeds, is refused for good, or ctx ends.
@@ -130,6 +135,8 @@ type chainWatch struct {
 	signal platform.Signal
 	// Everything up to cursor is delivered. That has had no record since quietStart.
 	cursor, quietStart protocol.LogCursor
+	// outageStart is zero unless every member has failed since the last response.
+	outageStart time.Time
 	// members is indexed by the distance from the tail.
 	members [watchedMemberCount]memberWatch
 }
@@ -240,7 +247,7 @@ func (w *chainWatch) collectResponse(m *memberWatch) error {
 	if err != nil {
 		return w.recordFailure(m, classifyError(err))
 	}
-	m.backoff = 0
+	m.backoff, w.outageStart = 0, time.Time{}
 	update.interval = protocol.LogInterval{Start: w.cursor, End: protocol.LogCursor{Log: m.epoch, Offset: update.EndOffset}}
 	// The other member may have delivered some of these records. This one is then asked for the rest.
 	if m.after.Compare(w.quietStart) < 0 || update.interval.End.Compare(w.cursor) <= 0 {
@@ -263,5 +270,12 @@ func (w *chainWatch) recordFailure(m *memberWatch, failure *Error) error {
 	}
 	m.backoff = min(max(2*m.backoff, minBackoff), maxBackoff)
 	m.retryTime = c.runtime.Now().Add(addJitter(c.runtime, m.backoff))
+	switch now := c.runtime.Now(); {
+	case !isRetryable(failure.Code) || !w.needsNewerEpoch():
+	case w.outageStart.IsZero():
+		w.outageStart = now
+	case now.Sub(w.outageStart).Abs() >= c.timeout:
+		w.outages.reportIfDue(c, protocol.Errorf(failure.Code, "no member of chain %d answers: %s", w.chain.id, failure.Message))
+	}
 	return nil
 }

@@ -132,7 +132,7 @@ type eventPage struct {
 }
 
 func (w *objectWatch) run(ctx context.Context, emit func(ObjectEvent) error) error {
-	s := w.client.newSubscription(ctx, protocol.WatchRequest{Name: w.namePrefix, IsForObjects: true}, w.signal, w.acceptUpdate)
+	s := w.client.newSubscription(ctx, protocol.WatchRequest{Name: w.namePrefix, IsForObjects: true}, &w.outages, w.signal, w.acceptUpdate)
 	defer w.takePages()
 	defer s.close()
 	for {

@@ -97,13 +97,9 @@ func TestRevokedSubscriberGetsNoLaterRecord(t *testing.T) {
 			}
 			return
 		}
-		current, err := c.Client.ClusterMap(ctx)
-		testutil.RequireNoError(t, err)
-		next := current.Next()
-		next.RevokedTokens = append(next.RevokedTokens, tokenID)
-		testutil.RequireNoError(t, c.Client.ChangeClusterMap(ctx, next))
-		// Every server refuses the token after this time.
-		time.Sleep(3 * time.Second)
+		revokeToken(t, c, tokenID)
+		// A revocation takes up to 5 s to reach every server.
+		time.Sleep(6 * time.Second)
 		putObject("lab/later")
 	}
 }

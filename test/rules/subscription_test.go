@@ -83,16 +83,17 @@ func TestR33CursorOfAnotherEpochNeedsTheIndex(t *testing.T) {
 		s.reorderMembers(s.b, s.a, s.c)
 		held.expectError(protocol.WrongEpoch)
 		expectEqual(s, "needs_listing", s.sendWatch(s.c, protocol.LogCursor{Log: old}).expectRecords().NeedsListing, true)
+		s.sendWatch(s.c, protocol.LogCursor{Log: cluster.EpochID{Number: 99}}).expectError(protocol.InvalidArgument)
 		old.Checksum++
 		s.sendWatch(s.c, protocol.LogCursor{Log: old}).expectError(protocol.InvalidArgument)
 	})
 }
 
 // startSubscriber returns a function that waits for every object up to objectCount, and requires each once.
-func (s *script) startSubscriber() (expectObjects func(objectCount int)) {
+func (s *script) startSubscriber(config client.WatchConfig) (expectObjects func(objectCount int)) {
 	c, isReturned := s.newClient(), map[string]bool{}
 	s.control.Go(func() {
-		for event, err := range c.WatchObjects(context.Background(), "run/", client.WatchConfig{}) {
+		for event, err := range c.WatchObjects(context.Background(), "run/", config) {
 			s.requireNoError(err)
 			expectEqual(s, event.Name+" is repeated", isReturned[event.Name], false)
 			isReturned[event.Name] = true
@@ -138,10 +139,13 @@ func TestR33SubscriberFollowsAnAddedChain(t *testing.T) {
 func TestR33SubscriberOutlastsAnOutage(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		expectObjects := s.startSubscriber()
+		hasWarning := false
+		expectObjects := s.startSubscriber(client.WatchConfig{OnOutage: func(error) { hasWarning = true }})
 		expectObjects(2)
+		expectEqual(s, "a warning precedes the outage", hasWarning, false)
 		s.killAll()
 		s.sleep(2 * client.DefaultTimeout)
+		expectEqual(s, "the outage has a warning", hasWarning, true)
 		for _, m := range s.machines {
 			m.start()
 		}

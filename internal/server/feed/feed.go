@@ -6,6 +6,7 @@
 package feed
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -93,7 +94,9 @@ func (f *Feed) admitWatch(w *watch) error {
 	case view.History.Contradicts(w.After.Log):
 		return protocol.Errorf(protocol.InvalidArgument, "the position names epoch %v, which is not in the history of chain %d", w.After.Log, view.Projection.Chain)
 	case w.After.Log.Number > view.Projection.Epoch:
-		return view.NewWrongEpochError("the position names the later epoch %d", w.After.Log.Number)
+		// If this epoch is the latest, the position is from before a restore, or from another cluster.
+		return cmp.Or(f.Epochs.Confirm(view), error(protocol.Errorf(protocol.InvalidArgument,
+			"the position names epoch %v, but the history of chain %d ends with epoch %d", w.After.Log, view.Projection.Chain, view.Projection.Epoch)))
 	}
 	w.Epoch = view.Projection.ID()
 	l := f.openLog(view)
