@@ -41,7 +41,19 @@ The last `write` cannot end before every referenced page has left the pipe, so n
 Small frames take one `write` each, without a buffer in Python, which would need a timer and would delay a live reader.
 Without a callback, only the last acknowledgment of each read is parsed.
 
-With one chain and TLS on the same 3 cores, a writer stored 85,900 frames/s of 4 KiB, and 75,100 with a callback. A reader got 181,000, and 150,000 with a position file.
+With one chain, TLS and tmpfs on those same 3 cores (`benchmarks/streams.sh`, runs of 1 to 6 s), the servers' CPU limits large frames:
+
+| Case | Three runs | Python's CPU per frame, µs |
+| --- | --- | --- |
+| Write 4 KiB, frames/s | 93,100; 68,400; 67,200 | 4.3 to 5.7 |
+| The same with a callback | 76,700; 53,900; 59,600 | 7.4 to 11.4 |
+| Read 4 KiB, frames/s | 266,000; 165,000; 185,000 | 1.8 to 2.9 |
+| The same with a position file, which confirms each frame | 159,000; 136,000; 123,000 | 3.9 to 5.3 |
+| Write 8 MiB with `write`, MB/s | 505; 379; 365 | 2,330 to 2,880 |
+| The same with `vmsplice` | 488; 470; 378 | 1,060 to 1,220 |
+| Read 8 MiB, MB/s | 1,200; 1,227; 932 | 1,930 to 2,630 |
+
+`cat` does not use `vmsplice`: a consumer such as `pv` splices the pages onward, and would see them change.
 
 ## fsspec
 

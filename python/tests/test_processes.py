@@ -113,13 +113,17 @@ time.sleep(600)
 @pytest.mark.parametrize("ending", ["pass", "os.killpg(0, signal.SIGINT); time.sleep(120)"])
 def test_exit_and_ctrl_c_wait_for_an_unclosed_stream(client, prefix, ending):
     code = """
+import atexit
+# Handlers run in reverse order, so this one is last.
+atexit.register(lambda: print(stream.last_acknowledged_frame, stream._command.stdin.closed))
 signal.signal(signal.SIGINT, signal.default_int_handler)
 stream = chainstore.Client().open_stream(sys.argv[1])
 frames = chainstore.Client().read_frames(sys.argv[1], follow=True)
 for _ in range(1000):
     stream.write(bytes(4096))
 """
-    assert start_script(code + ending, prefix, start_new_session=True).wait() == (0 if ending == "pass" else -signal.SIGINT)
+    parent = start_script(code + ending, prefix, start_new_session=True)
+    assert (parent.stdout.read(), parent.wait()) == (b"999 True\n", 0 if ending == "pass" else -signal.SIGINT)
     assert list(client.read_frames(prefix)) == [bytes(4096)] * 1000
 
 

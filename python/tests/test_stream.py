@@ -3,8 +3,10 @@ import concurrent.futures
 import ctypes
 import logging
 import os
+import pathlib
 import pickle
 import random
+import re
 import signal
 import socket
 import threading
@@ -13,6 +15,11 @@ import numpy
 import pytest
 
 import chainstore
+
+
+def pause_command(stream):
+    stream._command._process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, stream._command._process.pid, os.WSTOPPED)
 
 
 def test_package_is_installed():
@@ -88,18 +95,20 @@ def test_exception_in_the_block_loses_no_frame(client, prefix):
 
 def test_interrupted_write_is_not_completed_by_the_next(client, prefix):
     def raise_interrupt(*_):
-        raise KeyboardInterrupt
+        """Wait for the blocked write, and interrupt it once."""
+        if stream._is_in_frame:
+            signal.signal(signal.SIGALRM, signal.SIG_IGN)
+            raise KeyboardInterrupt
 
-    previous_handler = signal.signal(signal.SIGALRM, raise_interrupt)
+    signal.signal(signal.SIGALRM, raise_interrupt)
     with client.open_stream(prefix) as stream:
         stream.write(b"whole")
         frame = bytes(4 << 20)
-        # The stopped child leaves the write blocked until the alarm.
-        stream._command._process.send_signal(signal.SIGSTOP)
+        pause_command(stream)
         with pytest.raises(KeyboardInterrupt):
-            signal.setitimer(signal.ITIMER_REAL, 1)
+            signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
             stream.write(frame)
-        signal.signal(signal.SIGALRM, previous_handler)
+        signal.setitimer(signal.ITIMER_REAL, 0)
         stream._command._process.send_signal(signal.SIGCONT)
         with pytest.raises(ValueError, match="frame 1 was interrupted"):
             stream.write(frame)
@@ -108,8 +117,7 @@ def test_interrupted_write_is_not_completed_by_the_next(client, prefix):
 
 def test_flush_times_out_and_the_stream_continues(client, prefix):
     with client.open_stream(prefix) as stream:
-        stream._command._process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, stream._command._process.pid, os.WSTOPPED)
+        pause_command(stream)
         stream.write(b"frame")
         with pytest.raises(TimeoutError):
             stream.flush(0.01)
@@ -153,6 +161,13 @@ def test_errors_have_their_codes(client, prefix):
     with socket.socket() as refusing_socket, pytest.raises(chainstore.UnavailableError):
         refusing_socket.bind(("127.0.0.1", 0))
         chainstore.Client(["127.0.0.1:%d" % refusing_socket.getsockname()[1]], timeout_seconds=0.2).open_stream(prefix)
+
+
+def test_every_documented_exit_code_has_its_exception():
+    page = pathlib.Path(os.environ["MANUAL_PAGE"]).with_name("cli.md").read_text()
+    expected = {int(exit_code): words.replace(" ", "_") for exit_code, words in re.findall(r"(?m)^\| (\d+) \| `([a-z ]+)`", page) if exit_code != "130"}
+    exported = [getattr(chainstore, name) for name in chainstore.__all__ if name.endswith("Error")]
+    assert {error_type.exit_code: error_type.code for error_type in exported} == expected
 
 
 def test_refused_tokens(prefix, read_token_file):

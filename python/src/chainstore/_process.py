@@ -69,9 +69,9 @@ class Command:
         if exit_code == 0:
             return None
         message = "\n".join(self._error_lines)
-        # A crash of the Go runtime exits with 2 too, but does not start with the words of that code.
+        # A crash of the Go runtime exits with 2 too, but has no line that starts with the words of that code.
         error_type = ERROR_TYPES.get(exit_code, ChainstoreError)
-        if message.startswith(error_type.code.replace("_", " ")):
+        if any(line.startswith(error_type.code.replace("_", " ")) for line in self._error_lines):
             return error_type(message)
         ending = f"was killed by signal {-exit_code}" if exit_code < 0 else f"exited with {exit_code}"
         return ChainstoreError(f"{self.name} {ending}: {message}".removesuffix(": "))
