@@ -53,6 +53,8 @@ With one chain, TLS and tmpfs on those same 3 cores (`benchmarks/streams.sh`, ru
 | The same with `vmsplice` | 488; 470; 378 | 1,060 to 1,220 |
 | Read 8 MiB, MB/s | 1,200; 1,227; 932 | 1,930 to 2,630 |
 
+So 3 cores meet the target for small frames, but cannot show 2 GB/s: the pipe allows twice that, and the rest is the limit of [the stream itself](streams.md).
+
 `cat` does not use `vmsplice`: a consumer such as `pv` splices the pages onward, and would see them change.
 
 ## fsspec
