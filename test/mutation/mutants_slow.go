@@ -16,8 +16,8 @@ var _ = registerMutants([]mutant{
 	{"P5", "A short failure timeout applies to disks", testID{"test/rules", "TestP5ShortFailureTimeoutLeavesDisksTheirTimeout"}, []edit{
 		{"server/membership/plan.go", "o.heartbeat.DiskLatency >= removalTimeout", "o.heartbeat.DiskLatency >= m.failureTimeout"},
 	}},
-	{"P5", "Late heartbeats remove a member that commits", testID{"internal/server/membership", "TestSilentMemberHasTheLongestTimeoutWhileTheChainCommits"}, []edit{
-		{"server/membership/timeout.go", "&& !commitTime.IsZero()", "&& false"},
+	{"P5", "Late heartbeats remove a member that commits", testID{"internal/server/membership", "TestSilentMemberHasTheLongestTimeoutWhileItCommitsOrSendsRequests"}, []edit{
+		{"server/membership/timeout.go", "if !signTime.IsZero() {", "if false {"},
 	}},
 	{"P5", "A starved member stays", testID{"internal/server/membership", "TestStarvedMemberIsRemovedWithoutItsReportAndStaysOutUntilItRecovers"}, []edit{
 		{"server/membership/slow.go", "o.cpu.slowTime >= m.failureTimeout", "false"},

@@ -119,7 +119,7 @@ func (m *Manager) checkChain(clusterID string, chainID uint32) error {
 
 // AnswerHeartbeat returns this server's state. A heartbeat counts as evidence
 // only when it is a reply, which proves both directions of the link; a request
-// that shows a changed state merely triggers one. It does not block.
+// that shows a changed state triggers one, and any postpones a removal a little. It does not block.
 func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbeat, error) {
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.Heartbeat{}, err
@@ -129,12 +129,15 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	response := m.buildHeartbeat(m.Epochs.View())
 	if peer := m.Topology.Snapshot().FindPeer(request.Name); peer == nil {
 		m.Epochs.RequestCatchUp()
-	} else if signal := m.heartbeatSignals[peer]; signal != nil && hasStateChanged(peer.LastHeartbeat(), &request) {
-		signal.Notify()
+	} else if signal := m.heartbeatSignals[peer]; signal != nil {
+		m.monitor.RecordRequest(peer.Name)
+		if hasStateChanged(peer.LastHeartbeat(), &request) {
+			signal.Notify()
+		}
 	}
-	response := m.buildHeartbeat(m.Epochs.View())
 	response.Padding = request.Padding
 	return response, nil
 }

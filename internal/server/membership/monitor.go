@@ -30,8 +30,8 @@ const (
 
 // observation is what a monitor knows about one server, itself included.
 type observation struct {
-	heartbeat protocol.Heartbeat
-	lastReply time.Time
+	heartbeat              protocol.Heartbeat
+	lastReply, lastRequest time.Time
 	// roundTrip is the duration of the last answered heartbeat, and minimumRoundTrip that of the fastest.
 	roundTrip, minimumRoundTrip time.Duration
 	// hasFailure is true if a heartbeat failed after lastReply, and isRefused if

@@ -95,16 +95,18 @@ func TestShortPausesChangeNothingAndSilenceRemoves(t *testing.T) {
 	f.expectPlan(900*time.Millisecond, 1200*time.Millisecond, "a", "c")
 }
 
-func TestSilentMemberHasTheLongestTimeoutWhileTheChainCommits(t *testing.T) {
-	f := newFixture(t, "a", "a", "b", "c")
-	f.state.FailureTimeout = time.Second
-	f.expectNoPlan(2 * cluster.MaxFailureTimeout)
-	f.silent = []string{"b"}
-	for range cluster.MaxFailureTimeout/step - 1 {
-		f.state.CommitTime = f.now
-		f.expectNoPlan(step)
+func TestSilentMemberHasTheLongestTimeoutWhileItCommitsOrSendsRequests(t *testing.T) {
+	for _, recordSign := range []func(*fixture){func(f *fixture) { f.state.CommitTime = f.now }, func(f *fixture) { f.monitor.RecordRequest("b") }} {
+		f := newFixture(t, "a", "a", "b", "c")
+		f.state.FailureTimeout = time.Second
+		f.expectNoPlan(2 * cluster.MaxFailureTimeout)
+		f.silent = []string{"b"}
+		for range cluster.MaxFailureTimeout/step - 1 {
+			recordSign(f)
+			f.expectNoPlan(step)
+		}
+		f.expectPlan(0, step, "a", "c")
 	}
-	f.expectPlan(0, step, "a", "c")
 }
 
 func TestStoppedProcessIsRemovedAtOnce(t *testing.T) {

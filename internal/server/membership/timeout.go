@@ -43,15 +43,23 @@ func (m *Monitor) ScaleInterval(interval time.Duration) time.Duration {
 	return min(interval, time.Duration(float64(interval)*float64(m.failureTimeout)/float64(cluster.DefaultFailureTimeout)))
 }
 
+// RecordRequest records a heartbeat that the peer called name has sent.
+func (m *Monitor) RecordRequest(name string) { m.findObservation(name).lastRequest = m.now }
+
 // hasTimedOut reports whether a member has not answered for the failure timeout. Replies are a round trip further apart than requests.
-// A commit shows that every member ran at commitTime, so an overload that only delays heartbeats has the longest timeout.
+// A commit at commitTime shows that every member ran, as does a member's own request. So an overload that only delays replies has the longest timeout.
 func (m *Monitor) hasTimedOut(o *observation, commitTime time.Time) bool {
 	silence := min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt))
-	if silence < cluster.MaxFailureTimeout && !commitTime.IsZero() {
-		silence = min(silence, m.MeasureSince(commitTime))
+	if silence >= cluster.MaxFailureTimeout {
+		return true
+	}
+	for _, signTime := range []time.Time{commitTime, o.lastRequest} {
+		if !signTime.IsZero() {
+			silence = min(silence, m.MeasureSince(signTime))
+		}
 	}
 	if m.isRecent(m.shortenedAt, cluster.MaxFailureTimeout) && o.lastReply.Before(m.shortenedAt) {
 		return silence >= cluster.DefaultFailureTimeout
 	}
-	return silence >= min(m.failureTimeout+o.roundTrip, cluster.MaxFailureTimeout)
+	return silence >= m.failureTimeout+o.roundTrip
 }
