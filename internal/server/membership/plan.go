@@ -335,7 +335,8 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 	switch {
 	case m.MeasureSince(state.SealedAt) >= sealedTimeout:
 		return m.name + " was sealed and no epoch followed"
-	case m.slowMember != "":
+	case m.slowMember != "" && m.slowMember != m.name:
+		// A server leaves its own removal to the others, whose takeover would otherwise keep it.
 		return m.slowReason
 	case m.MeasureSince(state.CommitPendingSince) >= commitTimeout && !m.isCommitAwaitingTransfer():
 		return fmt.Sprintf("nothing was committed for %v", commitTimeout)
