@@ -47,3 +47,21 @@ A large blob compares with the client's recent receipts instead, and only if a c
 Appends that had moved still took up to 1.4 s when the chain changed its epoch, 3 s after the fault: all 450 clients connected to the new head at once, on the core that the other chains shared.
 They do not even use a chain of two members. Servers now report their number of connections, and such a client polls at a random time within 10 ms per connection, up to 6 s.
 A fixed spread would delay a lone client for nothing.
+
+## Results
+
+These ran on a shared machine with TLS, with 3 chains on one core and 450 clients, at roughly 60% of a capacity that varied by a third. Runs did not alternate. "Before" is f4b15d34, once each. Bold figures miss the target.
+
+| Fault | Slowest plain append before, s | After, s | Slowest keyed append before, s | After, s |
+| --- | --- | --- | --- | --- |
+| Slow head | 7.5 | 0.63, 0.79 as built, at a third of that rate. At the full rate, with an avoidance of 2 s: 0.80, 0.93, **1.2, 1.4, 1.8** | 10.9, until the fault ended | 1.3 to 2.1 |
+| Slow tail or middle | 0.65 | 0.26, 0.33 | 0.66 | 0.25, 0.32 |
+| Silent head | 1.4 | 0.41 | 6.3 | 3.0 |
+| Silent or cut-off tail | 1.1 | 0.84 | 5.3 | 3.1 |
+| Killed head | | 0.77 | | 0.50 |
+
+In the traced miss, the healthy chains on that core had stalls of 0.2 to 0.4 s at the same time, so the append rightly saw no faster one.
+One stream of 8 MiB parts at 168 MB/s on 4 chains waited at most 0.38 s for a paused head, 0.45 s for a slow head and 0.44 s for a slow tail. Before, a slow head cost it 6.9 s at 126 MB/s.
+A closed loop of 16 such blobs that saturated the core took up to 1.2 s without a fault, and **up to 2.9 s** with one.
+
+The longest request of any kind after a kill under 900 clients was 0.8 and 1.1 s, both a follower's.

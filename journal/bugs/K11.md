@@ -46,3 +46,8 @@ With every delay shortened, all clients wait at all chains, so the oldest backlo
 **Under a CPU quota, open.** `cpu-2s` broke P5 in all 7 runs, with and without those rules, on a busy machine. No append failed. The slowest took 5.7 to 11.5 s, at a median of about 2 s,
 and the backlog drained at -0.3 to 0.9 of the spare capacity. So both the capacity and the order among clients are at fault.
 Serving the oldest append of all clients first was not built: a flooding client has the oldest, so it conflicts with equal shares.
+
+## After the oldest call of each token goes first
+
+That order does not apply to the scenario, whose clients have no token. In one run of `cpu-2s` on 4 cores of a busy machine, no append failed and the slowest took 8.5 s, but the backlog grew.
+It did so before the pause too: the open loop got 11,000 to 12,000 appends/s, where the closed loop had measured 16,000. So the offered load exceeded the capacity, which no order can mend.

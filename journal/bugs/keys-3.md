@@ -7,5 +7,7 @@
 - **Not tried:** Longer heartbeat timeouts would leave the log and the link tests exposed. A limit on concurrent writes cannot hold back what is already in the sockets' buffers.
 - **Test:** `TestStalledHeartbeatPacesReadersBelowTheLinkRate` and the others in `congestion_test.go` use fake sockets. The real kernel is covered only by scripts, which need root. With pacing, the HTTP readers caused no epoch change in 1 run, and the native readers none in 3 runs that had the cores to themselves.
 - **Still open:** In 1 further run, beside two test suites on the same 3 cores, the tail was removed for 3 s just after the readers started. No change followed in the remaining minute. The cause was not traced. The first stall may come before 24 readers have a backlog, and a peer that then cannot reconnect gives no further signal.
+- **With a failure timeout of 3 s:** Four copies of the script at once on 4 cores, for 12 s each, removed a member in 3 of 8 runs. Keeping a stall valid for 5 s, until enough readers have arrived, also gave 3 of 8 and was dropped.
+  A member that still commits or sends heartbeats now has 5 s, which gave 2 of 8. The cause is still not traced.
 - **Cost:** In one traced run of the first version, the readers got about half of the link's rate right after the first stalls, and all of it 27 s later. The limit now grows faster. A stall for another reason, such as the loss of a peer, can pace many readers in the same way.
 - **Limits:** The fix reacts to loss, and sees only this server's readers. It does not help if other traffic fills a shared link.
