@@ -29,6 +29,7 @@ busy machine, and 1.5 ms beside a second writer on the same journal, which all t
 
 Zeros cost as many bytes as the write itself, so they are kept where the mean write is under 16 KiB. That includes a lone client with small blobs, whose latency they lower.
 A hard disk keeps them too: a commit costs it 28 ms, and it does not wear out. The choice is made for each file, so it follows a change of the load two segments later.
+At first a hard disk was whatever the disk's queue took for one. It takes every disk for one at the start, so the first file got zeros, and runs of 20 s had 1.41 to 1.52. The test of the disk's syncs now has to agree.
 With archive disks, archived segments replace both kinds after the first pack, and a pack adds 1.004 bytes on its own disk.
 
 ## Rejected

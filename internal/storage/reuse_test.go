@@ -467,24 +467,39 @@ func TestAllocatedZerosAreOverwrittenAndTrimmed(t *testing.T) {
 	})
 }
 
-func TestZerosAreOnlyAllocatedForLargeWrites(t *testing.T) {
-	runMachine(t, 1, func(m *machine) {
-		const batchesPerWrite = 4
-		m.config.SegmentBytes, m.writesZeros = 16<<20, true
-		m.start()
-		var spareWriteCount atomic.Uint64
-		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
-			if operation == memoryfilesystem.OperationWrite && strings.Contains(path, sparePattern) {
-				spareWriteCount.Add(1)
+func TestZerosForLargeWritesAreOnlyAllocatedExceptOnAHardDisk(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		idleSyncDuration, busySyncDuration time.Duration
+		expectsZeros                       bool
+	}{"SSD": {0, 0, false}, "busy SSD": {0, 10 * time.Millisecond, false}, "hard disk": {10 * time.Millisecond, 10 * time.Millisecond, true}} {
+		runMachine(t, 1, func(m *machine) {
+			const batchesPerWrite = 4
+			m.config.SegmentBytes, m.writesZeros = 16<<20, true
+			m.start()
+			var spareWriteCount atomic.Uint64
+			setSyncDuration := func(duration time.Duration) {
+				m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+					if operation == memoryfilesystem.OperationSync {
+						time.Sleep(duration)
+					}
+					if operation == memoryfilesystem.OperationWrite && strings.Contains(path, sparePattern) {
+						spareWriteCount.Add(1)
+					}
+					return nil
+				})
 			}
-			return nil
+			setSyncDuration(testCase.idleSyncDuration)
+			m.TestLogDiskSpeed()
+			setSyncDuration(testCase.busySyncDuration)
+			for batches := range slices.Chunk(newFilledLog(1, 400, 'n').batches, batchesPerWrite) {
+				m.check(m.Write(batches))
+				time.Sleep(10 * time.Millisecond)
+			}
+			// An allocated file has one write, its footer. One more file may be ready.
+			reusedCount := m.Health().ReusedSegmentCount
+			if hasZeros := spareWriteCount.Load() > reusedCount+1; reusedCount == 0 || hasZeros != testCase.expectsZeros {
+				t.Errorf("%s: %d writes prepared %d segments, expected zeros = %t", name, spareWriteCount.Load(), reusedCount, testCase.expectsZeros)
+			}
 		})
-		for batches := range slices.Chunk(newFilledLog(1, 400, 'n').batches, batchesPerWrite) {
-			m.check(m.Write(batches))
-			time.Sleep(10 * time.Millisecond)
-		}
-		if reusedCount := m.Health().ReusedSegmentCount; reusedCount == 0 || spareWriteCount.Load() != reusedCount+1 {
-			t.Errorf("%d writes prepared %d segments and the next one, expected only a footer for each", spareWriteCount.Load(), reusedCount)
-		}
-	})
+	}
 }

@@ -211,6 +211,7 @@ func (s *Store) createParts() {
 		Catalog: s.catalog, Files: s.files, Packs: s.packs, ChecksumErrors: &s.checksumErrors, Mutex: &s.extentMutex,
 		OnChange:          func(e *extent.Extent, file segment.Segment, isPack bool) { s.archiver.NoteChange(e, file, isPack) },
 		FindMark:          s.FindMark,
+		HasSlowLogDisk:    s.HasSlowLogDisk,
 		FindRetainedNames: func(log cluster.EpochID) *index.RetainedNames { return s.getRetainedLogs()[log] },
 		MayHaveImitations: config.Chain.MayHaveImitations,
 	})

@@ -50,6 +50,8 @@ type Config struct {
 	FindRetainedNames func(cluster.EpochID) *index.RetainedNames
 	// FindMark returns the persist mark of a log, or 0.
 	FindMark func(cluster.EpochID) uint64
+	// HasSlowLogDisk is that of logwriter.Config.
+	HasSlowLogDisk func() bool
 	// MayHaveImitations reports whether a payload in a log may be a valid batch for its position.
 	MayHaveImitations func(cluster.EpochID) bool
 }
@@ -92,7 +94,8 @@ func NewTable(config Config) (*Table, *logwriter.Writer) {
 	t := &Table{config: config, mutex: config.Mutex, logs: map[cluster.EpochID]*logTable{}, trimming: map[segment.Segment]bool{}}
 	t.writer = logwriter.New(logwriter.Config{
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: config.Runtime, Logger: config.Logger, Tasks: config.Tasks, Disks: config.Disks,
-		Owner: logwriter.Owner{Mutex: t.mutex, LockRange: t.lockLogRange, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
+		HasSlowLogDisk: config.HasSlowLogDisk,
+		Owner:          logwriter.Owner{Mutex: t.mutex, LockRange: t.lockLogRange, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
 	})
 	return t, t.writer
 }

@@ -69,7 +69,9 @@ func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
 	prepare := segment.SpareWriter{Spare: spare, AwaitTurn: pacer.awaitTurn}.WriteZeros
 	hasSmallWrites := state.recentBytes < state.recentWriteCount*journalCommitBytes
 	state.recentBytes, state.recentWriteCount = 0, 0
-	if d.IsInMemory() || !hasSmallWrites && !d.Queue.Status().IsSeekLimited {
+	// The queue takes every disk for a hard disk at first, and a busy one later too.
+	isHardDisk := w.HasSlowLogDisk() && d.Queue.Status().IsSeekLimited
+	if d.IsInMemory() || !hasSmallWrites && !isHardDisk {
 		prepare = w.newUnpacedWriter(spare).AllocateZeros
 	}
 	w.Tasks.Start(func() { w.finishPrewriting(spare, prepare()) })

@@ -35,6 +35,9 @@ type Config struct {
 	Tasks   *task.Group
 	Disks   *disk.Set
 	Owner   Owner
+
+	// HasSlowLogDisk reports whether the test at the start found a disk that syncs like a hard disk. It takes no lock.
+	HasSlowLogDisk func() bool
 }
 
 // Owner keeps the extents, of which each open segment with a synced batch has one.
