@@ -30,6 +30,8 @@ busy machine, and 1.5 ms beside a second writer on the same journal, which all t
 Zeros cost as many bytes as the write itself, so they are kept where the mean write is under 16 KiB. That includes a lone client with small blobs, whose latency they lower.
 A hard disk keeps them too: a commit costs it 28 ms, and it does not wear out. The choice is made for each file, so it follows a change of the load two segments later.
 At first a hard disk was whatever the disk's queue took for one. It takes every disk for one at the start, so the first file got zeros, and runs of 20 s had 1.41 to 1.52. The test of the disk's syncs now has to agree.
+The second file was then still decided by as little as one write, which gave 1.27 to 1.47. With a sample of half a file, nine runs had 1.25 to 1.29, three of them with TLS and archive disks, against 3.0 to 3.1 for f4b15d34.
+The head waits less for a batch when the disk is faster, and four runs at a lower latency had 1.30 to 1.32.
 With archive disks, archived segments replace both kinds after the first pack, and a pack adds 1.004 bytes on its own disk.
 
 ## Rejected

@@ -36,8 +36,7 @@ const (
 func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
 	state := &w.spares
 	state.liveBytes += sizeBytes
-	state.recentBytes += sizeBytes
-	state.recentWriteCount++
+	state.sampleWriteCount++
 	capacityBytes := w.computeSpareCapacity()
 	if state.liveBytes < max(state.prewriteDueBytes, capacityBytes/firstPrewriteDivisor) {
 		return
@@ -67,8 +66,10 @@ func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
 	state.isPrewriting = true
 	pacer := &prewritePacer{writer: w, spare: spare, sampleTime: w.Runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
 	prepare := segment.SpareWriter{Spare: spare, AwaitTurn: pacer.awaitTurn}.WriteZeros
-	hasSmallWrites := state.recentBytes < state.recentWriteCount*journalCommitBytes
-	state.recentBytes, state.recentWriteCount = 0, 0
+	hasSmallWrites := state.liveBytes-state.sampleStartBytes < state.sampleWriteCount*journalCommitBytes
+	if state.liveBytes-state.sampleStartBytes >= capacityBytes/2 {
+		state.sampleStartBytes, state.sampleWriteCount = state.liveBytes, 0
+	}
 	// The queue takes every disk for a hard disk at first, and a busy one later too.
 	isHardDisk := w.HasSlowLogDisk() && d.Queue.Status().IsSeekLimited
 	if d.IsInMemory() || !hasSmallWrites && !isHardDisk {

@@ -29,10 +29,11 @@ var errSpareReleased = errors.New("the spare file is not needed, or its disk has
 type spareState struct {
 	// liveBytes were written to the live log since Open. No file of zeros starts or continues before they reach prewriteDueBytes.
 	liveBytes, prewriteDueBytes uint64
-	// recentBytes were written in recentWriteCount writes since the latest file of zeros started.
-	recentBytes, recentWriteCount uint64
-	isPrewriting                  bool
-	reusedSegmentCount            uint64
+	// The live log has had sampleWriteCount writes since liveBytes was sampleStartBytes. A sample
+	// restarts only after half a file, so that a few writes do not decide how the next file is prepared.
+	sampleStartBytes, sampleWriteCount uint64
+	isPrewriting                       bool
+	reusedSegmentCount                 uint64
 	// failedSegments have had a write error, so nothing more may be written to their files.
 	failedSegments map[segment.Segment]bool
 	// recycledEnds has the highest end of a segment of each log that this process may have made a spare file.
