@@ -53,6 +53,7 @@ func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 	if m.Mirror == nil {
 		return protocol.Errorf(ErrInvalidArgument, "cluster %s has no mirror; see 'chainstore mirror enable --help'", m.ClusterID)
 	}
+	initial := m
 	// A chain that m lacks can have receipts only if the servers of every other chain have a map with it.
 	var requests []*mirrorRequest
 	for len(requests) < len(m.Chains) {
@@ -77,7 +78,7 @@ func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 	}
 	err = o.runPerChain(0, len(requests), func(o *operation, chainID uint32) error { return o.waitForMirror(chainID, requests[chainID]) })
 	if err == nil {
-		err = o.checkNoNewLoss(m, requests)
+		err = o.checkNoNewLoss(initial, requests)
 	}
 	if err != nil {
 		return err
@@ -92,14 +93,20 @@ func (c *Client) WaitUntilMirrored(ctx context.Context) error {
 	return nil
 }
 
-// checkNoNewLoss fails if a range was declared lost since the map initial. The mirror counts that as held, although it may have had receipts.
+// checkNoNewLoss fails if a range or the end of a log was declared lost since the map initial.
+// The confirmed position passes those, although they may have had receipts.
 func (o *operation) checkNoNewLoss(initial *cluster.Map, requests []*mirrorRequest) error {
 	for chainID, request := range requests {
 		current, err := o.waitForMap(request.response.MapVersion)
 		if err != nil {
 			return err
 		}
-		if len(current.Chains[chainID].LostRanges) > len(initial.Chains[chainID].LostRanges) {
+		var earlier cluster.Chain
+		if chainID < len(initial.Chains) {
+			earlier = initial.Chains[chainID]
+		}
+		chain := &current.Chains[chainID]
+		if len(chain.LostRanges) > len(earlier.LostRanges) || len(chain.WaivedEpochs) > len(earlier.WaivedEpochs) {
 			return protocol.Errorf(ErrDataLost, "a range of chain %d was declared lost during the wait, so some of the acknowledged data may be gone", chainID)
 		}
 	}

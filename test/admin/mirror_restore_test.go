@@ -90,7 +90,8 @@ func (c *mirroredCluster) startWriters() (stop func()) {
 			for sequence := 0; ctx.Err() == nil; sequence++ {
 				content := make([]byte, 1+source.Uint64()%100_000)
 				_, _ = source.Read(content) // It never fails.
-				receipt, err := store.Append(ctx, fmt.Sprintf("lab/camera-%d", sequence%8), content)
+				// A plain append would avoid the chain with the restarted server, which would then lose no blob.
+				receipt, err := store.Append(ctx, fmt.Sprintf("lab/camera-%d-%d", writer, sequence%8), content, client.Pinned())
 				name := fmt.Sprintf("lab/run/%d-%d", writer, sequence)
 				_, putErr := store.PutObject(ctx, name, bytes.NewReader(content))
 				c.mutex.Lock()

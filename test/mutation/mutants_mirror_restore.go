@@ -3,7 +3,7 @@ package main
 var (
 	mirrorRepairTest    = testID{"test/rules", "TestR26MirrorRepairsABlockThatEveryServerLost"}
 	mirrorReportTest    = testID{"test/rules", "TestR26LostIndexAndLostLogNeedTheMirrorsReport"}
-	mirrorSalvageTest   = testID{"test/rules", "TestIntactBlobsOfALostRangeReachTheMirrorAndARestore"}
+	mirrorSalvageTest   = testID{"test/rules", "TestIntactBlocksOfALostBatchReachTheMirrorAndARestore"}
 	gapAnswersTest      = testID{"test/rules", "TestR27AnswersInAGap"}
 	gapWithoutLogTest   = testID{"test/rules", "TestR27GapOfAnEpochWithoutALogBlocksAbsence"}
 	gapHandoverTest     = testID{"test/rules", "TestR27LogEndsBeforeAnObjectOfAnUnmirroredHandover"}
@@ -26,7 +26,13 @@ var _ = registerMutants([]mutant{
 		{"mirror/agent/verify.go", "err = c.checkOmission(&results[index])", "_ = c.checkOmission(&results[index])"},
 	}},
 	{"R20", "A wait succeeds for a range that was declared lost meanwhile", testID{"test/rules", "TestWaitFailsIfARangeIsDeclaredLostMeanwhile"}, []edit{
-		{"../client/mirror.go", "err = o.checkNoNewLoss(m, requests)", "_ = o.checkNoNewLoss(m, requests)"},
+		{"../client/mirror.go", "err = o.checkNoNewLoss(initial, requests)", "_ = o.checkNoNewLoss(initial, requests)"},
+	}},
+	{"R20", "A wait succeeds for the end of a log that was waived meanwhile", testID{"test/rules", "TestWaitFailsIfAGapIsWaivedMeanwhile"}, []edit{
+		{"../client/mirror.go", " || len(chain.WaivedEpochs) > len(earlier.WaivedEpochs) {", " {"},
+	}},
+	{"R25", "A retried append waits for the mirror's report", testID{"test/rules", "TestR25RetriedAppendDoesNotWaitForAHungMirror"}, []edit{
+		{"server/lookup/finder.go", "case search.IsProofOptional:", "case false:"},
 	}},
 	{"R26", "A block is lost although the mirror is silent", mirrorRepairTest, []edit{
 		{"server/lookup/payload.go", "isProven && mirrorErr != nil", "false"},

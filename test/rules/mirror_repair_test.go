@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/mirror/agent"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -118,6 +119,26 @@ func TestR26LostIndexAndLostLogNeedTheMirrorsReport(t *testing.T) {
 	}
 }
 
+func TestR25RetriedAppendDoesNotWaitForAHungMirror(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		shared := s.appendSharedBatch()
+		s.startAgent()
+		s.waitForMirror()
+		s.store.Intercept = func(string, string) error {
+			s.sleep(time.Hour)
+			return nil
+		}
+		s.loseLogEverywhere(shared.epoch)
+		s.sleep(2 * time.Second)
+		startTime := s.scheduler.Now()
+		s.sendWrite(s.newAppend("retried blob").asRetry()).expectReceipt()
+		if duration := s.scheduler.Now() - startTime; duration > time.Second {
+			s.Fatalf("the append took %v, expected no wait for the mirror's report on the lost log", duration)
+		}
+	})
+}
+
 func TestR26EmptiedStoreProvesNoLoss(t *testing.T) {
 	t.Parallel()
 	runMirrorScript(t, func(s *mirrorScript) {
@@ -171,6 +192,44 @@ func TestIntactBlobsOfALostRangeReachTheMirrorAndARestore(t *testing.T) {
 	})
 }
 
+// No pack contains the range, so the intact blocks are only in its salvaged object.
+func TestIntactBlocksOfALostBatchReachTheMirrorAndARestore(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		epoch := s.readLatestProjection().Epoch
+		var blocks []string
+		for number := range 3 {
+			marker := formatMarker(damagedNumber - 1 + number)
+			blocks = append(blocks, marker+strings.Repeat(".", record.BlockBytes-len(marker)))
+		}
+		receipt := s.appendBlob(strings.Join(blocks, ""))
+		locateBlock := func(number int) protocol.Receipt {
+			return protocol.Receipt{File: receipt.File, Offset: receipt.Offset + uint64(number)*record.BlockBytes, Length: record.BlockBytes}
+		}
+		s.appendBlob("next blob")
+		s.sleep(time.Second)
+		s.restartAll()
+		s.destroyEverywhere(destroyPayloadSector)
+		s.startAgent()
+		s.sendRead(locateBlock(1)).expectError(protocol.DataLost)
+		s.declareCommonLosses(epoch, false)
+		s.waitForMirror()
+		for number, expected := range blocks {
+			if actual, err := s.readFromMirror(locateBlock(number)); (err == nil) != (number != 1) || err == nil && actual != expected {
+				s.Fatalf("block %d has %d bytes in the mirror, with the error %v; expected each but block 1", number, len(actual), err)
+			}
+		}
+		s.stopAgent()
+		s.restoreChain()
+		s.startAgent()
+		s.waitUntilComplete(s.findTail())
+		s.sleep(5 * time.Second)
+		s.sendRead(locateBlock(0)).expectData(blocks[0])
+		s.sendRead(locateBlock(1)).expectError(protocol.DataLost)
+		s.sendRead(locateBlock(2)).expectData(blocks[2])
+	})
+}
+
 func TestWaitAndVerifyFailWhileTheMirrorMayLackReadableBlobs(t *testing.T) {
 	t.Parallel()
 	runMirrorScript(t, func(s *mirrorScript) {
@@ -198,6 +257,23 @@ func TestWaitFailsIfARangeIsDeclaredLostMeanwhile(t *testing.T) {
 		store, waitErr := s.newClient(), errors.New("the wait has not ended")
 		s.control.Go(func() { waitErr = store.WaitUntilMirrored(context.Background()) })
 		s.declareCommonLosses(shared.epoch, false)
+		s.waitUntil("the wait fails with data_lost", func() bool { return errors.Is(waitErr, protocol.DataLost) })
+		s.requireNoError(store.WaitUntilMirrored(context.Background()))
+	})
+}
+
+func TestWaitFailsIfAGapIsWaivedMeanwhile(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		s.mirrorEverything()
+		s.appendBlob("lost blob")
+		s.restoreChain()
+		s.startAgent()
+		s.waitForCopies()
+		store, waitErr := s.newClient(), errors.New("the wait has not ended")
+		s.control.Go(func() { waitErr = store.WaitUntilMirrored(context.Background()) })
+		s.sleep(time.Second)
+		s.waiveGap()
 		s.waitUntil("the wait fails with data_lost", func() bool { return errors.Is(waitErr, protocol.DataLost) })
 		s.requireNoError(store.WaitUntilMirrored(context.Background()))
 	})

@@ -152,6 +152,23 @@ func testMirrorInBucket(t *testing.T, newCommand func(*testing.T, string, int) *
 	if output := runMirror(append([]string{"verify", "--full"}, cluster.ListClientFlags(cluster.MirrorTokenFile())...)...); bytes.Contains(output, []byte("repaired")) {
 		t.Errorf("verify prints %q, expected no damage", output)
 	}
+	// The first blob is in a pack by now, and the last one in a chunk.
+	var directories []string
+	for _, node := range cluster.Nodes() {
+		directories = append(directories, node.DataDirectories...)
+	}
+	for _, content := range blobs {
+		testutil.InvertStoredBytes(t, directories, content[len(content)/2:][:16], 1)
+	}
+	config.Token, _ = cluster.IssueToken(t, access.RoleRead, "lab")
+	analyst, err := client.New(config)
+	testutil.RequireNoError(t, err)
+	defer analyst.Close()
+	for receipt, expected := range blobs {
+		if actual, err := analyst.ReadReceipt(ctx, receipt); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("read of %+v, which every server has damaged = %d bytes, %v; expected the blob", receipt, len(actual), err)
+		}
+	}
 	cluster.Stop()
 	for receipt, expected := range blobs {
 		if actual := runMirror("read", receipt.File, fmt.Sprint(receipt.Offset), fmt.Sprint(receipt.Length)); !bytes.Equal(actual, expected) {

@@ -47,6 +47,8 @@ type Search struct {
 	// AcceptsUnidentifiedLoss lets a listing of files or chunks omit the unknown records of a waived loss or a lost run.
 	// No other search for byte ranges may set it. A search for names or keys always omits those records.
 	AcceptsUnidentifiedLoss bool
+	// IsProofOptional states that the caller goes on without a proof. It then gets Unavailable for any loss, and never waits for the mirror.
+	IsProofOptional bool
 	// isMissExpected saves the query without a proof that otherwise comes first.
 	isMissExpected bool
 	// uncommittedEnd, if it exceeds the watermark, makes the current log visible up to it. No client may get that result.
@@ -159,6 +161,8 @@ func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 		return f.completePage(*page, responses)
 	case diskqueue.IsRefusal(localError):
 		return Result{}, fmt.Errorf("%w: %w", protocol.Errorf(protocol.Unavailable, "the local index did not answer in time, and no peer did instead"), localError)
+	case search.IsProofOptional:
+		return Result{}, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
 	case len(provisional) > 0:
 		return Result{}, f.explainProvisionalSeals(view.History, request, &search, provisional, responses)
 	}

@@ -250,6 +250,7 @@ func (s *simulation) waiveGap(store *client.Client, chainID uint32) error {
 		return err
 	}
 	if plan.Next != nil {
+		batches := s.listRestorableBatches()
 		if _, err := store.ListLosses(ctx, int(chainID)); err != nil {
 			s.counters["restore: declaration refused"]++
 			if strings.Contains(err.Error(), "run 'chainstore mirror restore") {
@@ -260,6 +261,7 @@ func (s *simulation) waiveGap(store *client.Client, chainID uint32) error {
 		if again, err := admin.PlanDeclareRangesLost(s.takeSnapshot(snapshot.Map), chainID, true); err != nil || again.Next == nil || !slices.Equal(again.Next.Encode(), plan.Next.Encode()) {
 			return errors.Join(errors.New("the missing ranges have changed"), err)
 		}
+		s.mirror.batchesAtDeclaration[chainID] = batches
 		return cmp.Or(store.ChangeClusterMap(ctx, plan.Next), errors.New("the map has changed"))
 	}
 	request, pending := snapshot.PlanWaivers(chain)

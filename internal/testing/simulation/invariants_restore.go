@@ -58,11 +58,15 @@ func (s *simulation) listRestorableBatches() map[cluster.EpochID]rangeset.Set {
 }
 
 // isRestorable reports whether batches have one with receipt, below a seal of the restored history.
+// An upload that ended after the declaration of its range does not count.
 func (s *simulation) isRestorable(batches map[cluster.EpochID]rangeset.Set, receipt history.Descriptor) bool {
 	file, _ := record.ParseFileName(receipt.Name) // A server has issued it.
 	return slices.ContainsFunc(s.records.byReceipt[receiptKey{receipt.Name, receipt.Offset, receipt.Length, receipt.Checksum}], func(id batchID) bool {
 		// A redirect on another chain has the same receipt.
 		seal, isAncestor := s.registry.findSealAt(s.registry.findLatestProjection(file.Chain), id.log)
+		if earlier, isDeclared := s.mirror.batchesAtDeclaration[file.Chain]; isDeclared && !earlier[id.log].Contains(id.logRange) {
+			return false
+		}
 		return isAncestor && id.logRange.End <= seal.Length && batches[id.log].Contains(id.logRange)
 	})
 }
