@@ -28,4 +28,42 @@ A prototype that sealed the restored logs finally answered `unwritten` for the l
 - A server completed a pack with the zeros of a damaged object, although chunks had those batches. Such a read is now refused, so it fetches the batches.
 - A restore whose first write was corrupted left a generation that stopped every repetition. A generation without data is now skipped.
 
-On real processes, the command waited for the new epoch at the old servers' addresses.
+On real processes, the command waited for the new epoch at the old servers' addresses. A wait that was blocked on a provisional seal succeeded after the waiver;
+it now compares the waived epochs too. A retried append waited up to 8 s for the report of a hung mirror, which it does not need (R25).
+
+## Measurements
+
+`benchmarks/mirror.sh`, three runs each. One chain, its agent and a directory store on tmpfs, with TLS, on **3 cores** of a shared machine, which a simulation also used at a low priority.
+The copies last 1 to 5 s, so the start counts.
+
+| Figure | From packs (340 to 420 MB) | From chunks (550 to 630 MB) | Target |
+| --- | --- | --- | --- |
+| First append after the restore begins | 0.4 to 0.6 s | 1.5 to 2.2 s | 60 s |
+| Restore of the first server | 186 to 210 MB/s | 138 to 149 MB/s | |
+| Restore of all three | 119 to 144 MB/s | 120 to 134 MB/s | |
+| Repair of one server from its peers | 412 to 518 MB/s | 258 to 299 MB/s | |
+| First server's rate, by that of peer repair | **41 to 45%** | **48 to 53%** | 80% |
+| Bytes downloaded per byte | 1.03 to 1.14 | **1.92** | 1.2 |
+| The agent during a restore | 3.0 to 3.6 core-seconds per GB; 660 MiB at most | 4.8 to 5.4; 869 MiB | |
+| The agent during an upload | 5.4 to 6.0 core-seconds per GB; 255 MiB | 5.2 to 6.3; 764 MiB | 1 GB/s in 1 GiB |
+
+A starting agent reads every chunk back once, which doubles that download. Chunks are only a log's recent end, so a large restore approaches the figure for packs.
+The restore shares its cores with the agent and two more copies, which peer repair does not. It was not measured with a machine for each.
+
+**The agent's CPU per byte is unchanged, and 1 GB/s was not measured.** In the benchmarks of package `repository`, ChaCha20-Poly1305 takes about 40% of an upload.
+SHA-256 takes 37% for a pack, and copies and system calls 47% for a chunk. A CRC in place of the read-back's SHA-256 would save about 15% for packs, with a weaker comparison.
+
+## Checks
+
+- 1,800 seeds of `TestRestoreSeeds`, of a target of 20,000. In one, a pack's upload ended 30 s after its start, and after the operator had declared its range lost.
+  The servers answer `data_lost` for it, so the invariant now exempts that case, and the manual states it.
+- Ten runs of each restore of real processes under load: onto spares, onto reinstalled servers, and of the site.
+- A block that three servers have lost is read and repaired within a test of 4 s, from a directory. It is also read from MinIO.
+
+## Left open
+
+- Stage 3: reads wait for the copy.
+- `cat` does not resume a writer after a lost frame, and the restore does not list the objects with lost blobs.
+- `--chain` refuses if the registry was rebuilt without the chain's epochs. Both forms need a deployment directory.
+- A site's restore onto other host names runs only in the simulation and the rule tests. The simulation has no stale listing during a restore.
+- The lag at a round trip of 50 ms was not measured, and the append p99 was not measured again. No metric has the gap or the bytes repaired from the mirror.

@@ -123,12 +123,13 @@ func (h *Head) findKey(w *Write, endEpoch uint64) (*record.Entry, error) {
 // Only a plain retry also gets nil if that is unprovable. Even that one fails if the local
 // index was only too slow to answer, since a later attempt can find the record there.
 func (h *Head) findRequest(w *Write, search lookup.Search) (*record.Entry, error) {
-	search.IsProofOptional = !w.hasKey() && !w.IsPinned
+	needsProof := w.hasKey() || w.IsPinned
+	search.IsProofOptional = !needsProof
 	entries, err := h.Finder.Find(w.view, search)
 	if err == nil {
 		return search.SelectMatch(entries), nil
 	}
-	if !search.IsProofOptional || diskqueue.IsRefusal(err) {
+	if needsProof || diskqueue.IsRefusal(err) {
 		return nil, err
 	}
 	// Ingest goes on without proof, at the price of a possible second copy, which readers drop.

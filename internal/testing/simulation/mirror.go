@@ -109,8 +109,8 @@ func (p *profile) limitToMirrorFaults() {
 func (s *simulation) startMirror(clusterMap *cluster.Map) error {
 	s.mirror = &mirrorState{
 		batchesAtDeclaration: map[uint32]map[cluster.EpochID]rangeset.Set{},
-		store:  &mirrorStore{simulation: s, objects: map[string]mirrorObject{}, probabilities: map[storeFault]float64{}},
-		writes: frameDecoder{}, auditInterval: pick(s.Scheduler, 0, 4*time.Second, 10*time.Second), maxBytesPerSecond: pick[uint64](s.Scheduler, 0, 0, 4<<20),
+		store:                &mirrorStore{simulation: s, objects: map[string]mirrorObject{}, probabilities: map[storeFault]float64{}},
+		writes:               frameDecoder{}, auditInterval: pick(s.Scheduler, 0, 4*time.Second, 10*time.Second), maxBytesPerSecond: pick[uint64](s.Scheduler, 0, 0, 4<<20),
 	}
 	keys := loadMirrorKeys()
 	if err := repository.Initialize(context.Background(), s.mirror.store, keys.agent, keys.escrow, mirrorRoot, 0); err != nil {
