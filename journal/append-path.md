@@ -114,3 +114,20 @@ Not built:
 - **AES-GCM with VAES**, which Go lacks. It would need assembly of our own, for perhaps 15% of a byte's cost.
 - **Receiving a large blob in its batch's position.** That depends on the length of the file's name and offset, which are assigned later. The copy is 3% of the servers' CPU for 8 MiB.
 - **A Go client in which the caller reads its own response.** It would save a task switch, about a fifth of what the client needs beyond `--bare`, and every probe and notice would need a second path.
+
+## Against 2f5e6884 and NATS
+
+`benchmarks/main-figures.sh` and a mixed case without TLS, at 1fd9f2c2, in turn with 2f5e6884 and NATS JetStream 2.15.3 on a quiet 32-core EPYC VM. Rates are thousands per second, with the servers' median µs per operation.
+
+| Case | 2f5e6884 | 1fd9f2c2 | NATS | Target |
+| --- | --- | --- | --- | --- |
+| 4 KiB, tmpfs | 81, 98, 101 (65) | 176, 171, 170 (68) | 128, 126, 128 | 2 times and 40 µs: missed |
+| Mixed, tmpfs | 63, 60, 65 (113) | 109, 110, 109 (128) | 66, 64, 64 | 2 times: missed |
+| 4 KiB, disk | 51, 64, 65 (67) | 97, 92, 91 (57) | 40, 39, 41 | 3 times: missed. The disk's bound was not measured |
+| One client's p50, disk, ms | 1.62, 1.36, 1.29 | 1.06, 1.14, 1.11 | 1.51, 1.48, 1.40 | 0.7 times: missed |
+| Mixed, TLS, archive disks | 44, 44, 46 (189) | 78, 78, 78 (220) | | 100 µs: missed |
+| The same with 9,000 connections and no archive disks | | 94, 91, 92 (182) | | 75 met, 150 missed |
+| 8 MiB, TLS, archive disks, MB/s | 890, 887, 867 (61,400) | 1,652, 1,634, 1,653 (94,900) | | 2,000: missed |
+| 4 KiB reads, TLS | 125, 122, 126 (106) | 159, 165, 164 (92) | | 300 and 35 µs: missed |
+
+At saturation the CPU per operation rose in most cases, by 55% for 8 MiB beside the archiver. More processors are busy, and they may share cores; the cause is not proven.

@@ -32,4 +32,8 @@ The delay now follows the member that would be asked second, which also keeps eq
 
 Hedges first applied to reads below 256 KiB. On a link of 8 Mbit/s that included the pieces of a download, which then transferred 1.155 bytes per byte. The limit is now 64 KiB.
 
+On a quiet 32-core machine, 256 clients with TLS read 133,000 to 139,000 blobs of 4 KiB per second, against 102,000 to 112,000 with 2f5e6884. The other members then had 38% of the servers' CPU.
+That run also had the fix for tmpfs, which lacks `RWF_NOWAIT`, so that each read there took the disk's queue; the two gains were not measured apart. That queue is the probable cause of the rise from 65 to 111 µs per read after 785233b.
+With 16 reads in flight on each of 64 connections it was 193,000 to 204,000 at 70 µs. A server's profile then had 35% system calls, 21% the index, and 5% allocation.
+
 The simulation and the independent check send half of their reads to a random member.
