@@ -7,7 +7,7 @@ var _ = registerMutants([]mutant{
 	{"P5", "Heartbeats and ticks do not scale with the failure timeout", testID{"test/rules", "TestP5SilentMemberIsRemovedAfterTheFailureTimeoutAndNoSooner"}, []edit{
 		{"server/manager/cputest.go", "interval = m.monitor.ScaleInterval(interval)", ""},
 	}},
-	{"P5", "A server notices only the pauses that are long for the default timeout", testID{"test/rules", "TestP5SilentMemberIsRemovedAfterTheFailureTimeoutAndNoSooner"}, []edit{
+	{"P5", "A server notices only the pauses that are long for the default timeout", testID{"internal/server/membership", "TestServerNoticesAShorterPauseWithAShorterFailureTimeout"}, []edit{
 		{"server/membership/monitor.go", "gap >= m.ScaleInterval(AnswerTimeout)", "gap >= AnswerTimeout"},
 	}},
 	{"P5", "A short failure timeout has no budget", testID{"test/rules", "TestP5FlappingServerSpendsABoundedNumberOfEpochs"}, []edit{

@@ -124,6 +124,15 @@ func TestPausedServerAccusesNobody(t *testing.T) {
 	f.expectNoPlan(4 * time.Second)
 }
 
+func TestServerNoticesAShorterPauseWithAShorterFailureTimeout(t *testing.T) {
+	f := newFixture(t, "a", "a", "b", "c")
+	f.state.FailureTimeout = time.Second
+	f.expectNoPlan(2 * cluster.MaxFailureTimeout)
+	f.now, f.silent = f.now.Add(AnswerTimeout-2*step), []string{"b"}
+	f.expectNoPlan(f.state.FailureTimeout - step)
+	f.expectPlan(0, 3*step, "a", "c")
+}
+
 func TestHungAndSlowDisks(t *testing.T) {
 	setLatency := func(f *fixture, latency time.Duration, names ...string) {
 		f.adjust = func(heartbeat *protocol.Heartbeat) {
