@@ -105,3 +105,4 @@ An append that did not fit its client's window waited for one round at the head,
 - **An append does not move to a chain that was as slow a moment ago.** Overloaded heads report stalls in turn. Such moves fell from about 4,500 to 400 per pause.
 
 The machine's capacity varied too much between runs to time the first change by itself.
+With all three, pauses at a fixed 7,470 appends/s had a longest append of 3.5 and **5.5 s**. One at 90% of its own measured capacity, 13,243 a second, had **8.5 s** and never drained: its goodput was 75% of that capacity.

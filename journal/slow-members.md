@@ -54,7 +54,7 @@ These ran on a shared machine with TLS, with 3 chains on one core and 450 client
 
 | Fault | Slowest plain append before, s | After, s | Slowest keyed append before, s | After, s |
 | --- | --- | --- | --- | --- |
-| Slow head | 7.5 | 0.63, 0.79 as built, at a third of that rate. At the full rate, with an avoidance of 2 s: 0.80, 0.93, **1.2, 1.4, 1.8** | 10.9, until the fault ended | 1.3 to 2.1 |
+| Slow head | 7.5 | 0.61, 0.76, **1.13**. With an avoidance of 2 s: 0.80, 0.93, **1.2, 1.4, 1.8** | 10.9, until the fault ended | 1.0 to 1.5 |
 | Slow tail or middle | 0.65 | 0.26, 0.33 | 0.66 | 0.25, 0.32 |
 | Silent head | 1.4 | 0.41 | 6.3 | 3.0 |
 | Silent or cut-off tail | 1.1 | 0.84 | 5.3 | 3.1 |

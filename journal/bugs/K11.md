@@ -51,3 +51,14 @@ Serving the oldest append of all clients first was not built: a flooding client 
 
 That order does not apply to the scenario, whose clients have no token. In one run of `cpu-2s` on 4 cores of a busy machine, no append failed and the slowest took 8.5 s, but the backlog grew.
 It did so before the pause too: the open loop got 11,000 to 12,000 appends/s, where the closed loop had measured 16,000. So the offered load exceeded the capacity, which no order can mend.
+
+**Under disk limits it is back.** These are runs of `disks-2s`, three or four at once on 4 shared cores. The failures were appends of just over 2 s at the limit of 15 s.
+
+| Build | Runs that broke P5 | Drain, as a share of the spare capacity |
+| --- | --- | --- |
+| f4b15d34 | 0 of 3 | 1.10, 1.10, 1.17 |
+| With persist marks and the new client | 2 of 4 | 0.56, 0.79, 0.84, 0.94 |
+| The same servers, and a client without the new moves and window growth | 1 of 2 | 0.82, 1.08 |
+| The new client, and servers that state the log format without marks | 0 of 4 | 0.95, 1.25, 1.28, 1.31 |
+
+The last build was a crude edit that also caused 15 epoch changes per run. It suggests that the marks' writes cost the open loop's smaller batches a few percent of the disk's bandwidth. That was not confirmed.
