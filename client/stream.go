@@ -11,7 +11,8 @@ import (
 
 const (
 	defaultBufferBytes = 96 << 20
-	minBufferBytes     = 1 << 20
+	// minBufferBytes applies to an upload. A read needs only minPieceBytes.
+	minBufferBytes = 1 << 20
 
 	// A long read is split into pieces that grow from minPieceBytes to maxPieceBytes.
 	minPieceBytes = 128 << 10
@@ -26,14 +27,15 @@ const (
 type TransferOption struct{ bufferBytes int }
 
 // BufferBytes bounds the data that a transfer holds in memory. The default is 96 MiB, or a quarter of
-// the cgroup's memory limit if that is less. The minimum is 1 MiB. A lower bound means smaller requests and fewer in flight.
-func BufferBytes(limit int) TransferOption { return TransferOption{max(limit, minBufferBytes)} }
+// the cgroup's memory limit if that is less. The minimum is 1 MiB for an upload, and 128 KiB for a read.
+// A lower bound means smaller requests and fewer in flight.
+func BufferBytes(limit int) TransferOption { return TransferOption{limit} }
 
 func selectBufferBytes(options []TransferOption) int {
 	if len(options) == 0 {
 		return max(resources.ReadLimits().LimitClientBytes(defaultBufferBytes), minBufferBytes)
 	}
-	return max(options[len(options)-1].bufferBytes, minBufferBytes)
+	return max(options[len(options)-1].bufferBytes, minPieceBytes)
 }
 
 // readStream fetches ranges in parallel pieces and delivers their bytes in order. Its
@@ -56,9 +58,9 @@ func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options [
 
 // newReadStreamOfPieces is newReadStream with pieces of at most largestBytes. Smaller pieces allow more in flight.
 func (c *Client) newReadStreamOfPieces(ctx context.Context, totalBytes uint64, bufferBytes, largestBytes int, deliver func(piece *buffer.Buffer) error) *readStream {
-	pieceLimit := min(bufferBytes/4/minPieceBytes*minPieceBytes, largestBytes)
+	pieceLimit := min(max(bufferBytes/4/minPieceBytes, 1)*minPieceBytes, largestBytes)
 	maxDepth := min(bufferBytes/pieceLimit, maxReadDepth)
-	s := &readStream{client: c, pieceBytes: minPieceBytes, pieceLimit: uint64(pieceLimit), depthLimit: minTransferDepth}
+	s := &readStream{client: c, pieceBytes: minPieceBytes, pieceLimit: uint64(pieceLimit), depthLimit: min(minTransferDepth, maxDepth)}
 	if totalBytes <= s.pieceLimit {
 		s.pieceBytes = s.pieceLimit
 	}

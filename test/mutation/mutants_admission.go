@@ -11,7 +11,16 @@ var _ = registerMutants([]mutant{
 		{"base/admission/pool.go", "if h[i].heldBytes != h[j].heldBytes {", "if false {"},
 	}},
 	{"admission", "One client takes a whole pool", testID{"internal/base/admission", "TestOneClientCannotTakeWholePool"}, []edit{
-		{"base/admission/pool.go", "freeBytes >= 0 && p.heldBytes[client] < reserveBytes", "freeBytes >= 0"},
+		{"base/admission/pool.go", "p.heldBytes[client] <= freeBytes", "freeBytes >= 0"},
+	}},
+	{"admission", "Many clients take a whole pool", testID{"internal/base/admission", "TestUploadsOfManyClientsLeaveMemoryForAnother"}, []edit{
+		{"base/admission/pool.go", "p.heldBytes[client] <= freeBytes", "freeBytes >= 0 && p.heldBytes[client] < reserveBytes"},
+	}},
+	{"admission", "Downloads take the memory of uploads", testID{"internal/base/admission", "TestDownloadsLeaveMemoryForUploads"}, []edit{
+		{"base/admission/stream.go", "narrowDownloadFraction = 6.0 / 16", "narrowDownloadFraction = 1.0"},
+	}},
+	{"admission", "A handshake of HTTP passes its queue", testID{"internal/base/platform", "TestLimitedHandshakeHoldsASlotUntilItsFirstWrite"}, []edit{
+		{"base/platform/queuedlistener.go", "slot := q.queue.acquire()", "slot := handshakeSlot{}"},
 	}},
 	{"admission", "A slow body is refused when memory is exhausted", testID{"internal/base/admission", "TestSlowBodiesFinishAndDelayNoFastBody"}, []edit{
 		{"base/admission/controller.go", "time.Second, platform.NoTimeout)", "time.Second, time.Second)"},

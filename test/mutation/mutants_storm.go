@@ -44,7 +44,7 @@ var _ = registerMutants([]mutant{
 		{"base/platform/tls_conn.go", "\t\tc.handshakeSlot.release()\n", ""},
 	}},
 	{"P5", "An abandoned handshake is computed", testID{"internal/base/platform", "TestAbandonedHandshakeIsNotComputed"}, []edit{
-		{"base/platform/handshake.go", "if conn.isClosedByPeer() {", "if false {"},
+		{"base/platform/handshake.go", "if (Socket{conn.Conn}).isClosedByPeer() {", "if false {"},
 	}},
 	{"P5", "Handshakes never rest", testID{"internal/base/platform", "TestHandshakeSlotRestsAfterItsQuantum"}, []edit{
 		{"base/platform/handshake.go", "computeTime < handshakeQuantum {", "computeTime < time.Hour {"},

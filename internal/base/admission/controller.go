@@ -37,7 +37,7 @@ func (c Classes) Select(sizeBytes int) *Pool {
 //
 // A task that holds memory of a pool waits only for pools in later rows, or with a timeout:
 //
-//	Streams, Excess, Slow
+//	Streams, Excess, narrowDownloads, Slow
 //	completion
 //	Gateway, Requests, Responses, Peers
 type Controller struct {
@@ -51,6 +51,8 @@ type Controller struct {
 	// Excess bounds the part of Streams that ReserveExcess takes, and is acquired before that part.
 	// It has no memory of its own, so Status omits it.
 	Excess *Pool
+	// narrowDownloads is like Excess, for the downloads that buffer only MinDownloadBytes.
+	narrowDownloads *Pool
 	// Slow is for the memory that is held until a client sends or reads.
 	Slow *Pool
 	// completion holds slow bodies in full once Slow is exhausted. Those can always finish,
@@ -92,6 +94,7 @@ func newController(runtime platform.Runtime, limits resources.Limits, limitDivis
 	c.Gateway = addClasses("http", scale(32<<20, minSmallPoolBytes), scale(48<<20, minLargePoolBytes))
 	c.Streams = addPool("http_streams", scale(288<<20, 2*minLargePoolBytes), time.Second, 4*time.Second)
 	c.Excess = NewPool(runtime, PoolConfig{"http_streams_excess", scale(160<<20, minLargePoolBytes), time.Second, 4 * time.Second})
+	c.narrowDownloads = NewPool(runtime, PoolConfig{"http_downloads", c.Streams.ComputeCeiling(narrowDownloadFraction), time.Second, 4 * time.Second})
 	c.Slow = addPool("slow_transfers", scale(128<<20, minSmallPoolBytes), time.Second, 4*time.Second)
 	c.completion = addPool("slow_completions", scale(64<<20, minLargePoolBytes), time.Second, platform.NoTimeout)
 	return c

@@ -15,7 +15,8 @@ import (
 const (
 	// queueFactor bounds the bytes that wait for a pool, as a multiple of its limit.
 	queueFactor = 4
-	// The last 1/reserveDivisor of a pool is for the clients that hold less than that.
+	// Of the last 1/reserveDivisor of a pool, a client must leave as much free as it holds.
+	// So N clients that keep their reservations leave about 1/N of the pool, or all of that part, to a new one.
 	reserveDivisor = 16
 	// Acquire charges the first 1/unattributedDivisor of a pool to no client, which saves an
 	// idle server two map updates per reservation.
@@ -142,6 +143,12 @@ func (p *Pool) TryAcquire(client ClientID, sizeBytes, ceilingBytes int) (Reserva
 	return Reservation{p, client, sizeBytes}, true
 }
 
+func (p *Pool) getHeldBytes(client ClientID) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.heldBytes[client]
+}
+
 // ComputeCeiling returns a fraction of the pool's limit, for TryAcquire.
 func (p *Pool) ComputeCeiling(fraction float64) int {
 	return int(fraction * float64(p.config.LimitBytes))
@@ -224,7 +231,7 @@ func (p *Pool) waitForGrant(caller Caller, w *waiter, observe WaitObserver) bool
 func (p *Pool) hasRoom(client ClientID, sizeBytes int) bool {
 	reserveBytes := p.config.LimitBytes / reserveDivisor
 	freeBytes := p.config.LimitBytes - p.usedBytes - sizeBytes
-	return freeBytes >= reserveBytes || freeBytes >= 0 && p.heldBytes[client] < reserveBytes
+	return freeBytes >= reserveBytes || p.heldBytes[client] <= freeBytes
 }
 
 func (p *Pool) addHeldBytes(client ClientID, deltaBytes int) {

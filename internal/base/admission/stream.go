@@ -4,31 +4,37 @@ import "sync/atomic"
 
 const (
 	// The Nth concurrent stream buffers maxStreamBytes/N, or MinStreamBytes if that is more or
-	// memory is short. So a lone stream runs at full speed, and over 200 fit in Controller.Streams.
+	// memory is short. So a lone stream runs at full speed, and over 200 uploads fit in Controller.Streams.
 	MinStreamBytes   = 1 << 20
 	maxStreamBytes   = 48 << 20
 	readAheadCeiling = 1.0 / 4
+
+	// MinDownloadBytes is the buffer of a download once Controller.Streams is used beyond downloadCeiling.
+	// Unlike that of an upload, it does not determine the size of any stored blob.
+	MinDownloadBytes = 128 << 10
+	downloadCeiling  = 5.0 / 16
+	// A client that holds less than lightClientBytes has the higher lightDownloadCeiling.
+	lightClientBytes     = 2 << 20
+	lightDownloadCeiling = 6.0 / 16
+	// narrowDownloadFraction of Controller.Streams is for downloads of MinDownloadBytes. That admits
+	// over 800, and all downloads together leave a quarter of the pool to uploads and listings.
+	narrowDownloadFraction = 6.0 / 16
 )
 
 // Stream is the buffer of a gateway's transfer of any length. The zero value holds nothing.
 type Stream struct {
 	Reservation
+	// narrow is of Controller.narrowDownloads.
+	narrow  Reservation
 	counter *atomic.Int64
 }
 
 // AcquireStream reserves the buffer of a transfer of transferBytes, which is at least the
 // lesser of that and MinStreamBytes.
-func (c *Controller) AcquireStream(caller Caller, transferBytes int64) (Stream, error) {
-	stream := Stream{counter: &c.streamCount}
-	shareBytes := min(maxStreamBytes/c.streamCount.Add(1), transferBytes)
-	for ; shareBytes > MinStreamBytes; shareBytes /= 2 {
-		var isReserved bool
-		stream.Reservation, isReserved = c.Streams.TryAcquire(caller.ID, int(shareBytes), c.Streams.ComputeCeiling(readAheadCeiling))
-		if isReserved {
-			return stream, nil
-		}
+func (c *Controller) AcquireStream(caller Caller, transferBytes int64) (stream Stream, err error) {
+	if stream = c.tryAcquireReadAhead(caller.ID, transferBytes); stream.SizeBytes() > 0 {
+		return stream, nil
 	}
-	var err error
 	stream.Reservation, err = c.Streams.Acquire(caller, int(min(transferBytes, MinStreamBytes)), nil)
 	if err != nil {
 		stream.Release()
@@ -36,9 +42,49 @@ func (c *Controller) AcquireStream(caller Caller, transferBytes int64) (Stream, 
 	return stream, err
 }
 
+// AcquireDownload is AcquireStream for a transfer that needs only MinDownloadBytes.
+func (c *Controller) AcquireDownload(caller Caller, transferBytes int64) (stream Stream, err error) {
+	if stream = c.tryAcquireReadAhead(caller.ID, transferBytes); stream.SizeBytes() > 0 {
+		return stream, nil
+	}
+	ceiling := downloadCeiling
+	if c.Streams.getHeldBytes(caller.ID) < lightClientBytes {
+		ceiling = lightDownloadCeiling
+	}
+	var isReserved bool
+	stream.Reservation, isReserved = c.Streams.TryAcquire(caller.ID, int(min(transferBytes, MinStreamBytes)), c.Streams.ComputeCeiling(ceiling))
+	if isReserved {
+		return stream, nil
+	}
+	sizeBytes := int(min(transferBytes, MinDownloadBytes))
+	if stream.narrow, err = c.narrowDownloads.Acquire(caller, sizeBytes, nil); err != nil {
+		err = c.Streams.Refuse(sizeBytes)
+	} else {
+		stream.Reservation, err = c.Streams.Acquire(caller, sizeBytes, nil)
+	}
+	if err != nil {
+		stream.Release()
+	}
+	return stream, err
+}
+
+// tryAcquireReadAhead returns a stream that holds either more than MinStreamBytes or nothing.
+func (c *Controller) tryAcquireReadAhead(client ClientID, transferBytes int64) (stream Stream) {
+	if transferBytes <= MinStreamBytes {
+		return stream
+	}
+	stream.counter = &c.streamCount
+	shareBytes := min(maxStreamBytes/c.streamCount.Add(1), transferBytes)
+	for isReserved := false; !isReserved && shareBytes > MinStreamBytes; shareBytes /= 2 {
+		stream.Reservation, isReserved = c.Streams.TryAcquire(client, int(shareBytes), c.Streams.ComputeCeiling(readAheadCeiling))
+	}
+	return stream
+}
+
 // Release ends the stream. It may be repeated.
 func (s *Stream) Release() {
 	s.Reservation.Release()
+	s.narrow.Release()
 	if s.counter != nil {
 		s.counter.Add(-1)
 		s.counter = nil

@@ -19,6 +19,8 @@ const (
 	handshakeRest    = time.Millisecond
 )
 
+var errAbandonedHandshake = fmt.Errorf("the client gave up before its handshake: %w", net.ErrClosed)
+
 // handshakeQueue bounds the share of the processors that clients' handshakes take, and admits the oldest first. Thousands
 // of runnable handshakes would otherwise precede each step of a heartbeat or an epoch change. A handshake holds its slot from
 // the ClientHello until its first write, so never while it waits for the client. See journal/recovery-storm.md.
@@ -48,8 +50,8 @@ func (q handshakeQueue) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	conn, _ := hello.Conn.(*recordConn)
 	conn.handshakeSlot = q.acquire()
-	if conn.isClosedByPeer() {
-		return nil, fmt.Errorf("the client gave up before its handshake: %w", net.ErrClosed)
+	if (Socket{conn.Conn}).isClosedByPeer() {
+		return nil, errAbandonedHandshake
 	}
 	return nil, nil
 }

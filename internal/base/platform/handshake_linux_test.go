@@ -116,7 +116,7 @@ func TestAbandonedHandshakeIsNotComputed(t *testing.T) {
 		t.Fatal("the canceled handshake succeeded, expected an error")
 	}
 	if err := PollUntil(t.Context(), time.Minute, func() error {
-		if !f.lastConn.Load().isClosedByPeer() {
+		if !(Socket{f.lastConn.Load().Conn}).isClosedByPeer() {
 			return errors.New("the server's socket is open")
 		}
 		return nil

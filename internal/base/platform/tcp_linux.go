@@ -61,8 +61,8 @@ func (c *tcpConn) measureRoundTrip() time.Duration {
 }
 
 // isClosedByPeer reports whether the peer has ended its half of the connection, or reset it.
-func (c *tcpConn) isClosedByPeer() (isClosed bool) {
-	controlSocket(c, func(descriptor uintptr) {
+func (s Socket) isClosedByPeer() (isClosed bool) {
+	s.controlDescriptor(func(descriptor uintptr) {
 		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
 		isClosed = readyCount > 0
 	})

@@ -18,7 +18,7 @@ func newTCPConn(conn net.Conn) *tcpConn { return &tcpConn{Conn: conn} }
 
 func (c *tcpConn) measureRoundTrip() time.Duration { return c.connectDuration }
 
-func (c *tcpConn) isClosedByPeer() bool { return false }
+func (Socket) isClosedByPeer() bool { return false }
 
 func (c *tcpConn) WriteBuffers(buffers [][]byte) error {
 	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)

@@ -43,7 +43,7 @@ func (x *Exchange) sendRange(part ByteRange, copyRange RangeCopier) error {
 	if x.Request.Method == http.MethodHead || part.Length == 0 {
 		return nil
 	}
-	windowBytes, err := x.Memory.AcquireWindow(part.Length)
+	windowBytes, err := x.Memory.acquireDownloadWindow(part.Length)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (x *Exchange) sendMultipart(size int64, parts []ByteRange, copyRange RangeC
 	for _, part := range parts {
 		largestBytes = max(largestBytes, part.Length)
 	}
-	windowBytes, err := x.Memory.AcquireWindow(largestBytes)
+	windowBytes, err := x.Memory.acquireDownloadWindow(largestBytes)
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,19 @@ func (l *MemoryLease) AcquireWindow(transferBytes int64) (windowBytes int, err e
 	return l.stream.SizeBytes(), convertOverloadError(err)
 }
 
+// acquireDownloadWindow is AcquireWindow for a response of stored bytes. The window may be as small as admission.MinDownloadBytes.
+func (l *MemoryLease) acquireDownloadWindow(transferBytes int64) (windowBytes int, err error) {
+	if transferBytes <= admission.SmallBytes {
+		return l.AcquireWindow(transferBytes)
+	}
+	l.stream, err = l.Controller.AcquireDownload(l.Caller, transferBytes)
+	if int64(l.stream.SizeBytes()) == transferBytes {
+		// The transfer fits, so a larger bound only saves requests.
+		return max(l.stream.SizeBytes(), admission.MinStreamBytes), nil
+	}
+	return l.stream.SizeBytes(), convertOverloadError(err)
+}
+
 // AcquireFullWindow is AcquireWindow for a transfer that other streams wait for. It gets
 // all of sizeBytes, and not only a stream's share, unless memory is short.
 func (l *MemoryLease) AcquireFullWindow(sizeBytes int) (windowBytes int, err error) {

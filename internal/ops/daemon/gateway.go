@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -26,6 +25,7 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 	if err != nil {
 		return err
 	}
+	handshakes := platform.NewHandshakeLimiter()
 	startServer := func(flag, address string, handler http.Handler) error {
 		if address == "" {
 			return nil
@@ -35,7 +35,7 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 			return fmt.Errorf("%s: %w", flag, err)
 		}
 		if config.Credentials != nil {
-			listener = tls.NewListener(listener, config.Credentials.ServerTLS())
+			listener = handshakes.NewListener(listener, config.Credentials.ServerTLS())
 		}
 		httpServer := gateway.NewServer(handler)
 		httpServer.ConnState = paceConnections(storageServer.Congestion(), limitConnections(descriptors))
