@@ -39,8 +39,8 @@ const (
 	ErrWritten = protocol.Written
 	// ErrTooLarge reports a blob or a reservation above the limit.
 	ErrTooLarge = protocol.TooLarge
-	// ErrOverloaded reports that the servers' queues stayed full until the timeout, or that
-	// the client's own is full.
+	// ErrOverloaded reports that the servers' queues stayed full until the timeout, that
+	// the client's own is full, or that a quota's rate delayed the write for that long.
 	ErrOverloaded = protocol.Overloaded
 	// ErrWrongEpoch reports that a server refused the epoch of a Direct view.
 	ErrWrongEpoch = protocol.WrongEpoch
@@ -48,6 +48,8 @@ const (
 	ErrUnavailable = protocol.Unavailable
 	// ErrNoSpace reports that every eligible chain is full.
 	ErrNoSpace = protocol.NoSpace
+	// ErrQuotaExceeded reports that a prefix holds as many bytes as its quota allows.
+	ErrQuotaExceeded = protocol.QuotaExceeded
 	// ErrDataLost reports a range that no server holds intact.
 	ErrDataLost = protocol.DataLost
 )
@@ -122,7 +124,7 @@ func reportAmbiguity(err error, isAmbiguous bool) error {
 		return err
 	}
 	switch protocol.AsError(err).Code {
-	case ErrNoSpace, ErrOverloaded, ErrUnauthenticated, ErrPermissionDenied, ErrDataLost:
+	case ErrNoSpace, ErrQuotaExceeded, ErrOverloaded, ErrUnauthenticated, ErrPermissionDenied, ErrDataLost:
 		ambiguity := protocol.Errorf(ErrUnavailable, "an earlier attempt may have been stored, and the last one failed with %v", classifyError(err))
 		for _, cause := range []error{context.Canceled, context.DeadlineExceeded} {
 			if errors.Is(err, cause) {

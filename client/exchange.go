@@ -194,7 +194,11 @@ func (e *exchange) scheduleRetry(now time.Time) {
 	if e.isLocalError {
 		e.backoff = maxBackoff
 	}
-	e.retryTime = now.Add(addJitter(e.operation.client.runtime, e.backoff))
+	delay := e.backoff
+	if e.err != nil {
+		delay = max(delay, time.Duration(e.err.RetryAfterMilliseconds)*time.Millisecond)
+	}
+	e.retryTime = now.Add(addJitter(e.operation.client.runtime, delay))
 }
 
 // suspectsNewerEpoch reports whether an epoch that the client does not know yet could

@@ -128,6 +128,9 @@ func (f *failover) isRefused(now time.Time) bool {
 		return now.Sub(f.activationTime).Abs() >= firstEpochWait
 	case !hasFailed || c.isLocalError || c.isTimeout:
 		return false
+	case c.err.RetryAfterMilliseconds > 0:
+		// A quota applies to every chain, and the other prefixes of this client have no reason to avoid this one.
+		return false
 	case c.err.Code == ErrOverloaded:
 		return f.router.avoidChain(c.chain, causeOverload, now)
 	}

@@ -41,7 +41,7 @@ func readWithCorrection[Result any](read func() (Result, error), correct func() 
 // annotateLoss adds restoreError to the message of loss, which is ErrDataLost, if a later restore may succeed.
 func annotateLoss(loss, restoreError error) error {
 	switch protocol.AsError(restoreError).Code {
-	case ErrUnavailable, ErrWrongEpoch, ErrOverloaded, ErrNoSpace:
+	case ErrUnavailable, ErrWrongEpoch, ErrOverloaded, ErrNoSpace, ErrQuotaExceeded:
 		return protocol.Errorf(ErrDataLost, "%s; the restore failed, and may succeed later: %v", protocol.AsError(loss).Message, restoreError)
 	default:
 		return loss

@@ -25,6 +25,8 @@ type Usage struct {
 	Prefixes []UsageEntry `json:"prefixes"`
 	// Instruments has the first two segments of all prefixes and of all objects' directories, sorted by name.
 	Instruments []UsageEntry `json:"instruments"`
+	// Quotas are sorted by name. They include that of a lab for the token of one of its instruments.
+	Quotas []QuotaEntry `json:"quotas,omitempty"`
 	// IsTruncated is true if there were too many top-level prefixes, so that Prefixes lacks small ones.
 	IsTruncated bool `json:"truncated,omitempty"`
 	// TruncatedPrefixes have too many instruments, so that Instruments lacks small ones.
@@ -45,6 +47,13 @@ type UsageEntry struct {
 	IsLowerBound bool `json:"lower_bound,omitempty"`
 	// IsTruncated is true if the prefix has too many instruments, so that Instruments lacks small ones.
 	IsTruncated bool `json:"truncated,omitempty"`
+}
+
+// QuotaEntry holds the limits of a top-level prefix or an instrument. Zero is no limit.
+type QuotaEntry struct {
+	Name           string `json:"name"`
+	LimitBytes     uint64 `json:"limit_bytes,omitempty"`
+	BytesPerSecond uint64 `json:"limit_bytes_per_s,omitempty"`
 }
 
 // IncompleteChain says why a chain's usage is partly or wholly unknown.
@@ -101,7 +110,11 @@ func (c *Client) Usage(ctx context.Context) (Usage, error) {
 	if len(failures) > 0 && len(failures) == len(m.Chains) {
 		return Usage{}, protocol.Errorf(ErrUnavailable, "no chain reports its usage: %s", failures[0].Message)
 	}
-	return newUsage(&total, incomplete), nil
+	result := newUsage(&total, incomplete)
+	for _, quota := range m.Quotas {
+		result.Quotas = append(result.Quotas, QuotaEntry{quota.Name, quota.Bytes, quota.BytesPerSecond})
+	}
+	return result, nil
 }
 
 // fetchChainUsage asks the chain's servers in turn until one has counted everything. It asks them

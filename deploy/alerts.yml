@@ -182,6 +182,19 @@ groups:
         annotations:
           summary: "The cluster has lost data that its mirror holds. Stop all writers."
 
+      - alert: ChainstorePrefixNearQuota
+        expr: 0.9 <= max by (prefix) (chainstore_quota_used_bytes / chainstore_quota_limit_bytes) < 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.prefix }} uses {{ $value | humanizePercentage }} of its quota."
+
+      - alert: ChainstorePrefixOverQuota
+        expr: max by (prefix) (chainstore_quota_used_bytes / chainstore_quota_limit_bytes) >= 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.prefix }} has reached its quota, so its writes are refused."
+
       - alert: ChainstoreRegistryNoQuorum
         expr: max(chainstore_registry_quorum) == 0
         for: 1m

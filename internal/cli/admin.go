@@ -22,6 +22,7 @@ type adminCommands struct {
 		SetWeight         setWeightCommand         `cmd:"" help:"Set a chain's share of new data."`
 		SetSpareDelay     setSpareDelayCommand     `cmd:"" help:"Set how long a server is away before a spare replaces it."`
 		SetFailureTimeout setFailureTimeoutCommand `cmd:"" help:"Set how long a member may be silent before its chain removes it."`
+		SetQuota          setQuotaCommand          `cmd:"" help:"Limit the size and the write rate of a lab or an instrument."`
 		FinishUpgrade     finishUpgradeCommand     `cmd:"" help:"Turn on the new formats once every server is upgraded. This rules out a downgrade."`
 		Map               mapCommand               `cmd:"" help:"Print the cluster map as JSON."`
 		Token             tokenCommands            `cmd:"" help:"Create, list and revoke access tokens."`
@@ -91,6 +92,19 @@ type setFailureTimeoutCommand struct {
 
 func (c *setFailureTimeoutCommand) Run(env *environment) error {
 	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) { return admin.PlanFailureTimeout(s, c.Duration) })
+}
+
+type setQuotaCommand struct {
+	Prefix string     `arg:"" help:"A top-level prefix such as lab1, or an instrument such as lab1/camera."`
+	Bytes  *byteCount `placeholder:"SIZE" help:"Stored bytes at which writes are refused, such as 50TB. 0 removes this limit."`
+	Rate   *byteCount `placeholder:"SIZE_PER_S" help:"Bytes per second to which writes are slowed, such as 200MB. 0 removes this limit."`
+	changeFlags
+}
+
+func (c *setQuotaCommand) Run(env *environment) error {
+	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) {
+		return admin.PlanQuota(s, c.Prefix, (*uint64)(c.Bytes), (*uint64)(c.Rate))
+	})
 }
 
 type mapCommand struct{ clientFlags }

@@ -75,6 +75,7 @@ var exitCodes = map[protocol.Code]int{
 	protocol.Overloaded:       12,
 	protocol.NoSpace:          13,
 	protocol.DataLost:         14,
+	protocol.QuotaExceeded:    15,
 }
 
 // Run executes the command in arguments and returns the process's exit code.

@@ -56,6 +56,13 @@ func printUsage(env *environment, result client.Usage, now time.Time) error {
 	printEntries(result.Instruments)
 	fmt.Fprintf(table, "\nPREFIX\t%s\n", headings)
 	printEntries(result.Prefixes)
+	if len(result.Quotas) > 0 {
+		fmt.Fprint(table, "\nQUOTA\tSIZE\tRATE\n")
+	}
+	for _, quota := range result.Quotas {
+		size, rate := usagequery.FormatLimits(quota.LimitBytes, quota.BytesPerSecond)
+		fmt.Fprintf(table, "%s\t%s\t%s\n", quota.Name, size, rate)
+	}
 	err := table.Flush()
 	for _, caveat := range usagequery.ListCaveats(result) {
 		fmt.Fprintln(env.stderr, "warning:", caveat)

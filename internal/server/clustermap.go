@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
@@ -40,7 +41,9 @@ func (s *Server) describeTopology(principal access.Principal, topology protocol.
 func selectMapFor(principal access.Principal, mapFormat int, m *cluster.Map) *cluster.Map {
 	switch {
 	case principal.Authorize(access.ListRevocations, nil) != nil:
-		return m.OmitRevocations()
+		reduced := m.OmitRevocations()
+		reduced.Quotas = slices.DeleteFunc(slices.Clone(m.Quotas), func(quota cluster.Quota) bool { return !principal.OverlapsName(quota.Name) })
+		return reduced
 	case principal.Authorize(access.CopyLogs, nil) == nil && max(mapFormat, 1) < m.SelectFormat():
 		// An older server or mirror agent would ignore the revocation lists and the handovers.
 		return nil

@@ -47,7 +47,7 @@ type Config struct {
 	Descriptors *semaphore.Weighted
 	// ScrubBytesPerSecond paces background verification. Zero disables it.
 	ScrubBytesPerSecond uint64
-	// CountsUsage starts the background count. Without it every answer about usage is incomplete.
+	// CountsUsage starts the background count. Without it every answer about usage is incomplete, and no quota applies.
 	CountsUsage bool
 	// SavesRates keeps the recent write rates across restarts.
 	SavesRates bool

@@ -77,6 +77,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeListRecords:  {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
 		protocol.TypeListPackRows: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.store.ListPackRows)},
 
+		protocol.TypeQuotaReport:       {access.Replicate, smallRequestBytes, true, answerJSON(s.reportQuotas)},
 		protocol.TypeListRetainedNames: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.store.ListRetainedNames)},
 	}
 }

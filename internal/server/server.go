@@ -5,7 +5,7 @@
 // components in later rows:
 //
 //	head, tail, manager
-//	handover
+//	handover, quota
 //	lookup, repair, accounting
 //	epoch
 //	topology, replication
@@ -17,7 +17,7 @@
 //  1. epochWaiters.mutex; feed.Feed.mutex; head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
 //  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex; feed's logFeed.mutex
-//  4. the locks of storage, transport, buffer, stats, mirrorlag and mirrorrelay, and repair's pacer.mutex
+//  4. the locks of storage, transport, buffer, stats, quota, mirrorlag and mirrorrelay, and repair's pacer.mutex
 //
 // In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending
 // writes with epoch.Tracker.mutex held, so head.Write.Complete takes no lock above row 3.
@@ -44,6 +44,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/manager"
 	"github.com/rivenmoor/chainstore/internal/server/mirrorlag"
 	"github.com/rivenmoor/chainstore/internal/server/mirrorrelay"
+	"github.com/rivenmoor/chainstore/internal/server/quota"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/tail"
@@ -76,6 +77,7 @@ type Server struct {
 	tail      *tail.Tail
 	feed      *feed.Feed
 	usage     *accounting.Counter
+	quotas    *quota.Enforcer
 	mirror    mirrorlag.Tracker
 	transport *transport.Server
 	// mirrorRelay reads the mirror through its agent.
@@ -144,14 +146,15 @@ func New(config Config) (*Server, error) {
 		Handovers:         s.handovers, LastAcceptTime: s.transport.LastAcceptTime, ReportDelayedCommit: s.transport.Congestion.ReportDelayedCommit,
 	})
 	s.manager.IsFetching = s.repairer.IsFetching
+	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: s.store, ListLogs: s.listCommittedLogs})
+	s.quotas = s.newQuotaEnforcer()
 	s.head = head.New(head.Config{
 		Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Epochs: s.epochs, Finder: s.finder, Appends: &s.appends,
 		SpaceLevel: s.manager.SpaceLevel, HasForwardSpace: s.manager.HasForwardSpace, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,
-		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent,
+		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent, Quotas: s.quotas,
 	})
 	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Reads: &s.reads})
 	s.feed = feed.New(feed.Config{Name: config.Name, Tasks: s.tasks, Epochs: s.epochs})
-	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: s.store, ListLogs: s.listCommittedLogs})
 	s.epochWaiters = epochWaiters{tasks: s.tasks, epochs: s.epochs}
 	s.routes = s.buildRoutes()
 	return s, nil
@@ -184,6 +187,8 @@ func (s *Server) Run() error {
 	}
 	if s.config.CountsUsage {
 		s.tasks.Go(s.usage.Run)
+		s.tasks.Go(s.quotas.RunCounts)
+		s.tasks.Go(s.quotas.RunExchange)
 	}
 	err := s.transport.Serve(s.config.Listener, s.config.Descriptors, func(conn platform.Conn) transport.Session {
 		return &session{server: s, conn: conn}

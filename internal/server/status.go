@@ -62,6 +62,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	if status.Mirror = s.measureMirror(); status.Mirror != nil && status.Mirror.IsClusterBehind {
 		status.Alarms = append(status.Alarms, "the cluster is behind its mirror")
 	}
+	status.Quotas = s.quotas.ListStatuses()
 	status.HandoverObstacle = s.handovers.DescribeObstacle()
 	if view.Projection != nil && snapshot.Chain != nil {
 		status.MissingBytes = deficit.ReportMissingBytes()

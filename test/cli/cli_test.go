@@ -30,7 +30,7 @@ const (
 // exitCodes is the table in docs/cli.md.
 var exitCodes = map[string]int{
 	"error": 1, "invalid argument": 2, "not found": 3, "unwritten": 4, "written": 5, "too large": 6, "checksum mismatch": 7,
-	"unauthenticated": 8, "permission denied": 9, "wrong epoch": 10, "unavailable": 11, "data lost": 14, "interrupted": 130,
+	"unauthenticated": 8, "permission denied": 9, "wrong epoch": 10, "unavailable": 11, "data lost": 14, "quota exceeded": 15, "interrupted": 130,
 }
 
 // shell runs commands in its own working directory.

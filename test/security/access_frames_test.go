@@ -75,7 +75,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeConfirm, classMember, protocol.AppendEpoch(nil, epoch), false},
 		{protocol.TypeReplicate, classMember, protocol.AppendEpoch(nil, epoch), false},
 	}
-	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeListPackRows, protocol.TypeListRetainedNames, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFrozen, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch} {
+	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeListPackRows, protocol.TypeListRetainedNames, protocol.TypeQuotaReport, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFrozen, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch} {
 		requests = append(requests, frameRequest{frameType, classMember, empty, false})
 	}
 	addListing := func(kind protocol.QueryKind, name string, isOutsideScope bool) {

@@ -146,6 +146,8 @@ type Map struct {
 	SpareDelaySeconds uint64 `json:"spare_delay_seconds,omitempty"`
 	// FailureTimeoutMilliseconds is zero for DefaultFailureTimeout.
 	FailureTimeoutMilliseconds uint32 `json:"failure_timeout_ms,omitempty"`
+	// Quotas are sorted by name. A token with scopes receives only those that concern it.
+	Quotas []Quota `json:"quotas,omitempty"`
 	// RevokedTokens holds the IDs of recently revoked tokens, and RevocationLists names the
 	// lists of all earlier ones. Only unscoped admin tokens and servers receive these fields.
 	RevokedTokens   []string `json:"revoked_tokens,omitempty"`
@@ -178,7 +180,7 @@ func NewMap(clusterID string, groups [][]Server) *Map {
 func (m *Map) SelectFormat() int {
 	format := initialFormat
 	switch {
-	case m.Mirror != nil || slices.ContainsFunc(m.Chains, func(chain Chain) bool { return chain.Gap != nil }) || m.FailureTimeoutMilliseconds != 0:
+	case m.Mirror != nil || slices.ContainsFunc(m.Chains, func(chain Chain) bool { return chain.Gap != nil }) || m.FailureTimeoutMilliseconds != 0 || len(m.Quotas) > 0:
 		format = MirrorFormat
 	case len(m.Handovers) > 0:
 		format = HandoverFormat
@@ -235,7 +237,7 @@ func (m *Map) Validate() error {
 		return fmt.Errorf("chains own %d slots, expected %d", nextSlot, SlotCount)
 	}
 	_, err := m.replayHandovers()
-	return errors.Join(err, validateServers(servers), m.validateRevocationLists(), m.Mirror.validate(len(m.Chains)), validateFailureTimeout(m.FailureTimeout()))
+	return errors.Join(err, validateServers(servers), m.validateRevocationLists(), m.Mirror.validate(len(m.Chains)), validateFailureTimeout(m.FailureTimeout()), validateQuotas(m.Quotas))
 }
 
 func validateServers(servers []Server) error {

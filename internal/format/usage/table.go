@@ -37,20 +37,29 @@ type Write struct {
 	LastUnixNanos int64
 }
 
-// splitName returns the segments that w counts for. instrument may be empty.
-func (w *Write) splitName() (topLevel, instrument string) {
-	name, isObject := w.Name, w.IsObject
+// Key holds the segments that a write counts for. Instrument may be empty.
+type Key struct{ TopLevel, Instrument string }
+
+// SelectKey returns the key of a prefix, or of an object's name.
+func SelectKey(name string, isObject bool) Key {
 	if !isObject {
-		name, _ = record.SplitFileName(name)
 		isObject = manifest.IsBlobPrefix(name)
 		name, _ = manifest.ParseBlobPrefix(name)
 	}
 	topLevel, rest, _ := strings.Cut(name, "/")
 	instrument, _, isDirectory := strings.Cut(rest, "/")
 	if isObject && !isDirectory {
-		return topLevel, ""
+		return Key{TopLevel: topLevel}
 	}
-	return topLevel, instrument
+	return Key{topLevel, instrument}
+}
+
+func (w *Write) selectKey() Key {
+	name := w.Name
+	if !w.IsObject {
+		name, _ = record.SplitFileName(name)
+	}
+	return SelectKey(name, w.IsObject)
 }
 
 // Node holds the totals of a name and of everything below it.
@@ -94,14 +103,26 @@ type Table struct {
 
 // Add counts write.
 func (t *Table) Add(write Write) {
-	topLevel, instrument := write.splitName()
+	key := write.selectKey()
 	t.Root.addTotals(write.Bytes, write.LastUnixNanos)
-	node := t.ensureChild(&t.Root, topLevel)
+	node := t.ensureChild(&t.Root, key.TopLevel)
 	node.addTotals(write.Bytes, write.LastUnixNanos)
-	if instrument != "" {
-		t.ensureChild(node, instrument).addTotals(write.Bytes, write.LastUnixNanos)
+	if key.Instrument != "" {
+		t.ensureChild(node, key.Instrument).addTotals(write.Bytes, write.LastUnixNanos)
 	}
 	t.enforceLimit()
+}
+
+// FindBytes returns the total of a top-level prefix or an instrument.
+func (t *Table) FindBytes(name string) (sizeBytes uint64, isLowerBound bool) {
+	node := &t.Root
+	for segment := range strings.SplitSeq(name, "/") {
+		if node.Children[segment] == nil {
+			return 0, node.mayLackChildren()
+		}
+		node = node.Children[segment]
+	}
+	return node.Bytes, node.IsLowerBound
 }
 
 func (t *Table) ensureChild(parent *Node, segment string) *Node {

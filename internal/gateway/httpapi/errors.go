@@ -29,6 +29,7 @@ var statusByCode = map[protocol.Code]int{
 	protocol.DataLost:            http.StatusInternalServerError,
 	protocol.WrongEpoch:          http.StatusServiceUnavailable,
 	protocol.Unavailable:         http.StatusServiceUnavailable,
+	protocol.QuotaExceeded:       http.StatusInsufficientStorage,
 	protocol.NoSpace:             http.StatusInsufficientStorage,
 }
 

@@ -76,6 +76,7 @@ var answerByCode = map[protocol.Code]errorAnswer{
 	protocol.Overloaded:          {http.StatusServiceUnavailable, "SlowDown"},
 	protocol.WrongEpoch:          {http.StatusServiceUnavailable, "ServiceUnavailable"},
 	protocol.Unavailable:         {http.StatusServiceUnavailable, "ServiceUnavailable"},
+	protocol.QuotaExceeded:       {http.StatusForbidden, "QuotaExceeded"},
 	protocol.NoSpace:             {http.StatusInsufficientStorage, "InsufficientStorage"},
 }
 

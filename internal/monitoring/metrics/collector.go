@@ -51,6 +51,9 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	for _, pool := range status.Memory {
 		s.addPool(pool)
 	}
+	for _, quota := range status.Quotas {
+		s.addQuota(quota)
+	}
 	for _, disk := range status.Disks {
 		s.addDisk(disk)
 	}

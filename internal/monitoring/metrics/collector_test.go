@@ -27,6 +27,7 @@ func newDegradedStatus() protocol.ServerStatus {
 			Members: []cluster.Member{{Name: "s"}, {Name: "t"}, {Name: "u", Repairing: true}},
 			Seals:   []cluster.Seal{{Epoch: 7, PendingMembers: []string{"u"}}, {Epoch: 8}},
 		}),
+		Quotas:          []protocol.QuotaStatus{{Quota: cluster.Quota{Name: "lab", Bytes: 100, BytesPerSecond: 10}, UsedBytes: 90}},
 		MissingBytes:    new(uint64(4096)),
 		UnarchivedBytes: new(uint64(8192)),
 		Alarms:          []string{"conflicting histories"},

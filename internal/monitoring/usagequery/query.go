@@ -71,6 +71,10 @@ func (q Query) Apply(all client.Usage, scopes []string, now time.Time) client.Us
 	}
 	all.Prefixes = selectEntries(all.Prefixes)
 	all.Instruments = selectEntries(all.Instruments)
+	selection := access.Principal{Scopes: []string{prefix}}
+	all.Quotas = slices.DeleteFunc(slices.Clone(all.Quotas), func(quota client.QuotaEntry) bool {
+		return prefix != "" && !selection.OverlapsName(quota.Name) || !caller.OverlapsName(quota.Name)
+	})
 	all.TruncatedPrefixes = slices.DeleteFunc(slices.Clone(all.TruncatedPrefixes), func(truncated string) bool {
 		containsName := func(name string) bool { return strings.HasPrefix(name+"/", truncated+"/") }
 		return prefix != "" && !containsName(prefix) || len(scopes) > 0 && !slices.ContainsFunc(scopes, containsName)
@@ -100,6 +104,18 @@ func FormatBytes(entry client.UsageEntry) string {
 		return "at least " + humanize.Bytes(entry.Bytes)
 	}
 	return humanize.Bytes(entry.Bytes)
+}
+
+// FormatLimits returns the limits of a quota, of which zero is none.
+func FormatLimits(sizeBytes, bytesPerSecond uint64) (size, rate string) {
+	size, rate = "none", "none"
+	if sizeBytes > 0 {
+		size = humanize.Bytes(sizeBytes)
+	}
+	if bytesPerSecond > 0 {
+		rate = humanize.Bytes(bytesPerSecond) + "/s"
+	}
+	return size, rate
 }
 
 // FormatSilence returns the time since the last write of entry, marked if there may be a later one.

@@ -24,7 +24,7 @@ const (
 
 var (
 	// outageErrors end without any change on this host.
-	outageErrors = []error{protocol.Unavailable, protocol.WrongEpoch, protocol.Overloaded, protocol.NoSpace}
+	outageErrors = []error{protocol.Unavailable, protocol.WrongEpoch, protocol.Overloaded, protocol.NoSpace, protocol.QuotaExceeded}
 	// stoppingErrors would recur for the remaining files, many of them only after a timeout.
 	stoppingErrors = slices.Concat([]error{protocol.Unauthenticated, protocol.PermissionDenied}, diskFullErrors, outageErrors)
 )

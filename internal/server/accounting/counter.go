@@ -172,7 +172,25 @@ func (c *Counter) countPrefix(log cluster.EpochID, r rangeset.Range) (end uint64
 
 // EncodeResponse returns the encoded protocol.UsageResponse for scopes. It is complete if it has every write that is
 // committed at the call. It waits up to passTimeout for that.
-func (c *Counter) EncodeResponse(scopes []string) []byte {
+func (c *Counter) EncodeResponse(scopes []string) (encoded []byte) {
+	c.visitResponse(func(response protocol.UsageResponse) { encoded = response.Append(nil, scopes) })
+	return encoded
+}
+
+// CountNames returns the bytes of each top-level prefix or instrument in names. It waits like EncodeResponse.
+func (c *Counter) CountNames(names []string) []protocol.QuotaUsage {
+	usages := make([]protocol.QuotaUsage, len(names))
+	c.visitResponse(func(response protocol.UsageResponse) {
+		for index, name := range names {
+			sizeBytes, isLowerBound := response.Table.FindBytes(name)
+			usages[index] = protocol.QuotaUsage{Name: name, Bytes: sizeBytes, IsLowerBound: isLowerBound || !response.IsComplete()}
+		}
+	})
+	return usages
+}
+
+// visitResponse calls visit with the mutex held.
+func (c *Counter) visitResponse(visit func(protocol.UsageResponse)) {
 	logs := c.ListLogs()
 	logs.LostRanges = c.listUnheldLosses(logs)
 	c.mutex.Lock()
@@ -186,8 +204,7 @@ func (c *Counter) EncodeResponse(scopes []string) []byte {
 	if current.isContradictedBy(logs.History) {
 		current = newTally()
 	}
-	response := protocol.UsageResponse{UncountedBytes: current.measureUncounted(logs), HasProvisionalSeal: len(logs.History.ProvisionalSeals()) > 0, Table: current.table}
-	return response.Append(nil, scopes)
+	visit(protocol.UsageResponse{UncountedBytes: current.measureUncounted(logs), HasProvisionalSeal: len(logs.History.ProvisionalSeals()) > 0, Table: current.table})
 }
 
 // listUnheldLosses returns the parts of logs.LostRanges that no restore has brought back.

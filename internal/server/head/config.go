@@ -24,6 +24,7 @@ type Config struct {
 	Epochs  Epochs
 	Finder  Finder
 	Slots   handover.Slots
+	Quotas  Quotas
 	// Appends counts the receipts.
 	Appends *stats.Operations
 	// SpaceLevel returns the level of the member with the least space.
@@ -36,6 +37,11 @@ type Config struct {
 	FillMembers func(view *epoch.View, request protocol.FillRequest) error
 	// PatchMembers returns once every member of view holds payload at location.
 	PatchMembers func(view *epoch.View, location record.Location, payload []byte) error
+}
+
+// Quotas limits new writes. See quota.Enforcer.
+type Quotas interface {
+	Admit(name string, isObject bool, sizeBytes uint64) *protocol.Error
 }
 
 // Epochs fences requests. See epoch.Tracker.

@@ -103,7 +103,7 @@ func (w *Write) needsLookup() bool {
 	return w.IsRetry || w.hasKey() || w.Kind == record.KindWrite || w.Kind == record.KindObject
 }
 
-// admitWrite submits w, refuses it for lack of space or answers it as a duplicate, unless it returns an error.
+// admitWrite submits w, refuses it for lack of space or quota, or answers it as a duplicate, unless it returns an error.
 // It blocks only if w needs a lookup.
 func (h *Head) admitWrite(w *Write) error {
 	if err := h.checkRole(w.view); err != nil {
@@ -148,7 +148,25 @@ func (h *Head) submitWrite(w *Write) error {
 		h.refuseAfterConfirmation(w, err)
 		return nil
 	}
+	if refusal := h.chargeQuotas(w); refusal != nil {
+		h.refuseAfterConfirmation(w, refusal)
+		return nil
+	}
 	return w.view.Replica.Batcher.Submit(&w.queued)
+}
+
+// chargeQuotas follows the lookup of w, so a retry of a stored write never reaches it.
+func (h *Head) chargeQuotas(w *Write) *protocol.Error {
+	// A redirect may complete a keyed append whose blob is stored.
+	if w.Kind == record.KindRedirect {
+		return nil
+	}
+	refusal := h.Quotas.Admit(w.selectPrefix(), w.Kind == record.KindObject, w.PayloadBytes())
+	// An older client knows this code as a final refusal that says nothing about its earlier attempts.
+	if refusal != nil && refusal.Code == protocol.QuotaExceeded && w.Request.Version() < protocol.NegotiationVersion {
+		return protocol.Errorf(protocol.PermissionDenied, "%v", refusal)
+	}
+	return refusal
 }
 
 // fencePinnedRetry refuses w if the chain is full, or was full at another retry of w. The caller

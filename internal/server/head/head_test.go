@@ -59,8 +59,13 @@ type fixture struct {
 	file       string
 	spaceLevel protocol.SpaceLevel
 	fillError  error
+	quotas     fakeQuotas
 	head       *Head
 }
+
+type fakeQuotas struct{ refusal *protocol.Error }
+
+func (q *fakeQuotas) Admit(string, bool, uint64) *protocol.Error { return q.refusal }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, fakeFinder: fakeFinder{entries: map[protocol.QueryKind][]record.Entry{}}}
@@ -73,7 +78,7 @@ func newFixture(t *testing.T) *fixture {
 		Name: "a", Runtime: platform.System{}, Logger: servertest.Logger, Epochs: &f.fakeEpochs, Finder: &f.fakeFinder, Appends: &stats.Operations{},
 		SpaceLevel:  func() protocol.SpaceLevel { return f.spaceLevel },
 		FillMembers: func(*epoch.View, protocol.FillRequest) error { return f.fillError },
-		Slots:       &f.fakeSlots, IsHandoverImminent: func() bool { return f.isHandoverImminent },
+		Slots:       &f.fakeSlots, Quotas: &f.quotas, IsHandoverImminent: func() bool { return f.isHandoverImminent },
 	})
 	return f
 }
@@ -104,6 +109,7 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		f.storeCopy(protocol.QueryReservations)
 	}
 	asObject := func(f *fixture) { f.write.Kind = record.KindObject }
+	exceedQuota := func(f *fixture) { f.quotas.refusal = protocol.Errorf(protocol.QuotaExceeded, "") }
 	for _, testCase := range []struct {
 		name     string
 		prepare  func(f *fixture)
@@ -118,6 +124,12 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		{"append to a full chain", func(f *fixture) { f.spaceLevel = protocol.SpaceFull }, protocol.NoSpace},
 		{"small manifest on a full chain", func(f *fixture) { asObject(f); f.spaceLevel = protocol.SpaceFull }, submitted},
 		{"small manifest on an exhausted chain", func(f *fixture) { asObject(f); f.spaceLevel = protocol.SpaceExhausted }, protocol.NoSpace},
+
+		{"append past the quota", exceedQuota, protocol.QuotaExceeded},
+		{"new object past the quota", func(f *fixture) { asObject(f); exceedQuota(f) }, protocol.QuotaExceeded},
+		{"retry with an original past the quota", func(f *fixture) { asRetry(f); exceedQuota(f) }, deduplicated},
+		{"redirect past the quota", func(f *fixture) { f.write.Kind, f.write.Name = record.KindRedirect, f.file; exceedQuota(f) }, submitted},
+		{"quota in an unconfirmed epoch", func(f *fixture) { exceedQuota(f); f.confirmError = protocol.Errorf(protocol.WrongEpoch, "") }, protocol.WrongEpoch},
 
 		{"retry without an original", func(f *fixture) { f.write.IsRetry = true }, submitted},
 		{"retry whose miss is unproven", func(f *fixture) { f.write.IsRetry, f.findError = true, protocol.Unavailable }, submitted},

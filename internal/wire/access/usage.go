@@ -16,3 +16,8 @@ func (p Principal) AuthorizeUsage() error {
 	}
 	return nil
 }
+
+// OverlapsName reports whether p may use name, or some name below it.
+func (p Principal) OverlapsName(name string) bool {
+	return p.CoversName(name) || slices.ContainsFunc(p.Scopes, func(scope string) bool { return strings.HasPrefix(scope, name+"/") })
+}

@@ -278,6 +278,8 @@ type ServerStatus struct {
 	WindowRates []uint32 `json:"window_rates,omitempty"`
 	// Memory has the usage of each pool of requests or responses.
 	Memory []admission.PoolStatus `json:"memory,omitempty"`
+	// Quotas are only for the server's own metrics.
+	Quotas []QuotaStatus `json:"-"`
 	// HandoverObstacle is why the server, as head, cannot hand over slots that it should.
 	HandoverObstacle string `json:"handover_obstacle,omitempty"`
 	// Mirror is nil unless the server's chain has an off-site mirror.

@@ -28,6 +28,7 @@ const (
 	Unavailable      Code = "unavailable"
 	NoSpace          Code = "no_space"
 	DataLost         Code = "data_lost"
+	QuotaExceeded    Code = "quota_exceeded"
 )
 
 func (c Code) Error() string { return strings.ReplaceAll(string(c), "_", " ") }
@@ -43,6 +44,8 @@ type Error struct {
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
 	// IsFenced is set, with NoSpace, if the chain has stored no attempt of a pinned append and refuses every delayed one.
 	IsFenced bool `json:"is_fenced,omitempty"`
+	// RetryAfterMilliseconds is set, with Overloaded, if a quota limits the rate of the write. The chain itself is not overloaded.
+	RetryAfterMilliseconds uint32 `json:"retry_after_ms,omitempty"`
 	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map. With SlotChain it is the server's.
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// SlotChain is set, with InvalidArgument, if the request for a name or key must go to that chain instead.

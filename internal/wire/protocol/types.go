@@ -78,6 +78,9 @@ const (
 // TypeFrozen is a request from a later owner of the chain's slots.
 const TypeFrozen Type = 65 // FrozenRequest, a FrozenAnswer for each query
 
+// TypeQuotaReport is a request from the head of another chain.
+const TypeQuotaReport Type = 67 // {}, QuotaReport
+
 // Frames of a replication stream. They have no response.
 const (
 	TypeBatch     Type = 70 // one batch, downstream

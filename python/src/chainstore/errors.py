@@ -88,4 +88,10 @@ class DataLostError(ChainstoreError):
     code, exit_code = "data_lost", 14
 
 
+class QuotaExceededError(ChainstoreError):
+    """The prefix holds as many bytes as its quota allows."""
+
+    code, exit_code = "quota_exceeded", 15
+
+
 ERROR_TYPES = {error_type.exit_code: error_type for error_type in ChainstoreError.__subclasses__()}

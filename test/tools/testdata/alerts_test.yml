@@ -253,3 +253,23 @@ tests:
           - {labels: '{alertname="ChainstoreBehindMirror"}', value: 1}
           - {labels: '{alertname="ChainstoreMirrorFailing"}', value: 1}
           - {labels: '{alertname="ChainstoreMirrorUnknown"}', value: 1}
+
+  - name: a prefix approaches its quota, and reaches it
+    interval: 1m
+    input_series:
+      - series: 'chainstore_quota_limit_bytes{instance="a",server="a",chain="0",prefix="lab1"}'
+        values: 100x40
+      - series: 'chainstore_quota_used_bytes{instance="a",server="a",chain="0",prefix="lab1"}'
+        values: 80x9 95x9 101x20
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="ChainstorePrefixNearQuota"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="ChainstorePrefixOverQuota"}', value: 1}
