@@ -92,7 +92,7 @@ The queue, for the kill with new clients, in two runs each on the busier machine
 ## Costs
 
 A client whose server is silent and was removed long ago waits 1 s instead of 0.2 s, once. A member that is cut off from its chain delays a waiting client by 1 s, and one that drops
-connection attempts by 3 s. HTTP and S3 have no queue for handshakes.
+connection attempts by 3 s. HTTP and S3 got [a queue of their own](download-memory.md) later.
 
 ## The order after a pause of all servers
 

@@ -43,5 +43,5 @@ They are the same on all four commits, and none is a regression. The adapted cop
 | `runbook_waive_proof_does_not_restore_listings` | It expects a lost name to become absent, but a name that a catalog knows now stays `data_lost`. A copy with the new answers found [late-3](bugs/late-3.md) |
 | `record_k8_rollback_halts_chain` | It restores the registry by a copy, which now waits for a rebuild. The project's own script imitates a snapshot |
 | `upgrade_full_chain_fails_old_clients`, `upgrade_old_server_accepts_revoked_token` | They run servers from before 2f5e6884, which are refused |
-| `public_downloads_starve_uploads` | Still shows its bug |
+| `public_downloads_starve_uploads` | Showed its bug, which [was fixed later](download-memory.md) |
 | `instrument_watch_drops_settled_versions`, `runbook_verify_misses_lost_epoch`, `storage_embedded_batch_is_adopted` | Their setup fails, as on 2f5e6884 |
