@@ -81,7 +81,7 @@ completion, the poller, and the submitter again. The commit "Try other ways to s
 | Linux AIO | 495 | 20 | Safe, but a second mechanism for 7%, and only for overwrites |
 | io_uring | 531 | 23 | Kept for a write after a pause |
 | A blocking write that hands over its processor at once | 595 | 31 | It needs the runtime's private functions |
-| A blocking write with `RWF_DSYNC` | 662 | 36 | Chosen within 2 ms of the previous write |
+| A blocking write with `RWF_DSYNC` | 662 | 36 | Chosen while nearly all writes follow one another within 2 ms |
 
 The blocking write costs the most at low load, because the server then keeps all processors. But its own thread gets the device's interrupt, so it is the fastest when somebody waits.
 One client with 4 KiB blobs, with real-time priority on the shared machine, in four alternating runs:
@@ -91,7 +91,19 @@ One client with 4 KiB blobs, with real-time priority on the shared machine, in f
 | Always io_uring | 0.73, 0.64, 0.82, 0.57 | 613, 627, 458, 676 | 1,016, 905, 1,180, 750 |
 | Blocking when back to back | 0.52, 0.57, 0.43, 0.41 | 1,111, 1,189, 1,247, 1,444 | 925, 988, 644, 606 |
 
-A busy machine exaggerates the cost of each wake-up, so an idle one should gain less. An append after a pause of over 2 ms gains nothing.
+A busy machine exaggerates the cost of each wake-up. On a quiet 32-core one, three alternating runs gave:
+
+| | Always io_uring | Blocking after each gap under 2 ms |
+| --- | --- | --- |
+| One client, p50 in ms | 1.71, 1.33, 1.41 | 1.24, 1.34, 1.32 |
+| The same with TLS, 2 log and 2 archive disks | 1.78, 1.80, 1.85 | 1.53, 1.58, 1.76 |
+| 4 KiB, 512 connections, thousands/s | 67, 72, 68 | 83, 80, 78 |
+| CPU per append at 355 mixed/s, µs | 976, 951, 1,032 | 1,029, 1,113, 1,155 |
+| The same at 7,500/s | 203, 175, 201 | 228, 256, 265 |
+
+Wrong guess: that an open load has no short gaps. It has some, and each one restored all processors. Writes now block only while at least 8 gaps in 9 are short.
+On the shared machine, an append at 7,500/s then took 75 to 76 µs, against 89 to 100 before and 74 to 75 with io_uring alone, and a lone client kept its p50. That was not repeated on the quiet machine.
+An append after a pause gains nothing.
 
 ## The archiver
 

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -20,10 +19,6 @@ import (
 // waits for the other bytes before it syncs or overwrites the file of an earlier process.
 var lockOffset = 1 + rand.Int64N(1<<62)
 
-// A write through io_uring passes through several threads, but lets a quiet server keep one processor. One that
-// follows the previous one within backToBackGap delays a waiting writer, so it blocks its own thread instead. See journal/log-writer.md.
-const backToBackGap = 2 * time.Millisecond
-
 // directFile is written with direct I/O.
 type directFile struct {
 	osFile
@@ -32,8 +27,7 @@ type directFile struct {
 	hasDurableOverwrites bool
 	// lockOnce must succeed before a write through io_uring.
 	lockOnce func() error
-	// latestSyncTime is nil, or the end of the latest write with a sync.
-	latestSyncTime atomic.Pointer[time.Time]
+	pace     writePace
 }
 
 func newDirectFile(file osFile) *directFile {
@@ -60,8 +54,8 @@ func (f *directFile) WriteBuffers(buffers [][]byte, offset int64) error {
 }
 
 func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
-	defer func() { f.latestSyncTime.Store(new(time.Now())) }()
-	if latest := f.latestSyncTime.Load(); latest != nil && time.Since(*latest) < backToBackGap {
+	defer func() { f.pace.endWrite(time.Now()) }()
+	if f.pace.beginWrite(time.Now()) {
 		return f.tryBlockingOverwrite(buffers, offset)
 	}
 	return f.tryRingWrite(buffers, offset, true)

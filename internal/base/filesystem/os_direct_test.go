@@ -47,12 +47,12 @@ func createDirectFile(t *testing.T, path string) File {
 type writeFunction func(file File, buffers [][]byte, offset int64) error
 
 func writeAfterAPause(file File, buffers [][]byte, offset int64) error {
-	file.(*directFile).latestSyncTime.Store(nil)
+	file.(*directFile).pace.score = 0
 	return WriteAndSync(file, buffers, offset)
 }
 
 func writeBackToBack(file File, buffers [][]byte, offset int64) error {
-	file.(*directFile).latestSyncTime.Store(new(time.Now().Add(time.Hour)))
+	file.(*directFile).pace.score = maxPaceScore
 	return WriteAndSync(file, buffers, offset)
 }
 
