@@ -62,7 +62,11 @@ Two of the later baselines are higher than the p99 during the repair, for a reas
 | Stripes | Rebuild of 3 hard data disks without archive disks, MB/s | 81 | 163 |
 | 16 MiB per sync on a hard disk without appends, instead of 4 | The same | 163 | 267 |
 | All, for packs of 512 MiB | Rebuild of 3 archive disks, MB/s per disk | | 163, 154 |
+| The same | Rebuild of 4 archive disks, one run each | 141 | 151 |
 | Waiting for the peers' packs | The slowest append with a log disk of three packs | 6.5 s | [0.1 s](bugs/K25.md) |
+
+Packs had one job per hard disk before, so most of the distance to the earlier 112 to 120 MB/s comes from a longer run. Eight disks need more than three cores, and were not measured.
+Neither were four connections and four jobs by themselves, because the shared machine's noise hid them.
 
 Between the starts of two packs, each disk ran at 177 to 185 MB/s until the scrubbers began. Segments on hard disks reach only 89 MB/s per disk. A sync of a growing file costs 42 ms, and the peers read a log disk in turns of 1 MiB.
 Syncing once per stripe would need unpublished bytes in an open segment, which recovery and reclamation do not expect. It was not built.
