@@ -99,3 +99,15 @@ One writer of 8 MiB frames at 15/s on 4 chains with TLS, on 3 shared cores. The 
 A second attempt by the stream writer itself, after a fixed time, was considered and not built, because the client's fail-over now covers those cases.
 In the simulation, 3 of 550 seeds took 1.01 to 1.09 s. In two, the client had waited for the cluster's first epoch, which lengthens its timeouts for a while. In the third, with 8 ms
 of latency on every link, the frame had queued for 0.6 s before the pause began. The test now starts on a running cluster, with at most 1 ms.
+
+## With subscriptions, on the quiet machine
+
+Three runs of `benchmarks/streams.sh` at de17beac. The host was busy during the first.
+
+| Case | Target | Runs |
+| --- | --- | --- |
+| 8 MiB frames from Go; the command line; Python, GB/s | 5; 2; 2 | **1.89, 2.04, 2.02**; **1.47, 1.54, 1.47**; **1.91**, 2.01, **1.87** |
+| 4 KiB frames from Go; Python, thousands/s | 200; 50 | 385, 445, 407; 171, 157, 161 |
+| Python reads 8 MiB frames, GB/s; 4 KiB frames, thousands/s | | 1.36, 1.44, 1.30; 252, 236, 228 |
+| `cat`, as a share of a scan | 80% | 97, 96, 96% |
+| A follower's p99 at 524 MB/s, ms | 20 | **68, 45, 37** |
