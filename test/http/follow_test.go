@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,5 +102,32 @@ func TestRevokedSubscriberGetsNoLaterRecord(t *testing.T) {
 		// A revocation takes up to 5 s to reach every server.
 		time.Sleep(6 * time.Second)
 		putObject("lab/later")
+	}
+}
+
+// TestIdleFollowersLeaveMemoryForUploadsAndListings opens more followers than fit into the pool. Each connection is a client.
+func TestIdleFollowersLeaveMemoryForUploadsAndListings(t *testing.T) {
+	t.Parallel()
+	for path, followerCount := range map[string]int{"/v1/blobs/lab/camera?follow=true": 20, "/v1/new-objects/lab/": 150} {
+		c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1}))
+		responses, requestErrors := make([]*http.Response, followerCount), make([]error, followerCount)
+		var requests sync.WaitGroup
+		for index := range responses {
+			requests.Go(func() { responses[index], requestErrors[index] = c.openRequest(http.MethodGet, path, nil) }) //nolint:bodyclose // Closed below.
+		}
+		requests.Wait()
+		testutil.RequireNoError(t, errors.Join(requestErrors...))
+		statusCounts := map[int]int{}
+		for _, response := range responses {
+			defer response.Body.Close()
+			statusCounts[response.StatusCode]++
+		}
+		if statusCounts[http.StatusOK] == 0 || statusCounts[http.StatusTooManyRequests] == 0 || len(statusCounts) != 2 {
+			t.Errorf("%s: statusCounts = %v, expected 200 and 429", path, statusCounts)
+		}
+		c.expectStatus(http.StatusCreated, http.MethodPut, "/v1/objects/other/large", make([]byte, 20<<20))
+		for _, listingPath := range []string{"/v1/objects/other/", "/v1/blobs/other/camera"} {
+			c.expectStatus(http.StatusOK, http.MethodGet, listingPath, nil)
+		}
 	}
 }

@@ -19,6 +19,9 @@ var _ = registerMutants([]mutant{
 	{"admission", "Downloads take the memory of uploads", testID{"internal/base/admission", "TestDownloadsLeaveMemoryForUploads"}, []edit{
 		{"base/admission/stream.go", "narrowDownloadFraction = 6.0 / 16", "narrowDownloadFraction = 1.0"},
 	}},
+	{"admission", "Subscriptions take the memory of uploads", testID{"internal/base/admission", "TestSubscriptionsLeaveMemoryForDownloadsAndUploads"}, []edit{
+		{"base/admission/stream.go", "lightSubscriptionCeiling = 8.0 / 16", "lightSubscriptionCeiling = 1.0"},
+	}},
 	{"admission", "A handshake of HTTP passes its queue", testID{"internal/base/platform", "TestLimitedHandshakeHoldsASlotUntilItsFirstWrite"}, []edit{
 		{"base/platform/queuedlistener.go", "slot := q.queue.acquire()", "slot := handshakeSlot{}"},
 	}},

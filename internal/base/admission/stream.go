@@ -19,6 +19,11 @@ const (
 	// narrowDownloadFraction of Controller.Streams is for downloads of MinDownloadBytes. That admits
 	// over 800, and all downloads together leave a quarter of the pool to uploads and listings.
 	narrowDownloadFraction = 6.0 / 16
+
+	// A subscription never ends, so it starts only while Controller.Streams stays below these ceilings.
+	// With all narrow downloads, that leaves an eighth of the pool to uploads and listings.
+	subscriptionCeiling      = 7.0 / 16
+	lightSubscriptionCeiling = 8.0 / 16
 )
 
 // Stream is the buffer of a gateway's transfer of any length. The zero value holds nothing.
@@ -47,12 +52,8 @@ func (c *Controller) AcquireDownload(caller Caller, transferBytes int64) (stream
 	if stream = c.tryAcquireReadAhead(caller.ID, transferBytes); stream.SizeBytes() > 0 {
 		return stream, nil
 	}
-	ceiling := downloadCeiling
-	if c.Streams.getHeldBytes(caller.ID) < lightClientBytes {
-		ceiling = lightDownloadCeiling
-	}
 	var isReserved bool
-	stream.Reservation, isReserved = c.Streams.TryAcquire(caller.ID, int(min(transferBytes, MinStreamBytes)), c.Streams.ComputeCeiling(ceiling))
+	stream.Reservation, isReserved = c.tryAcquireBelow(caller.ID, int(min(transferBytes, MinStreamBytes)), downloadCeiling, lightDownloadCeiling)
 	if isReserved {
 		return stream, nil
 	}
@@ -66,6 +67,23 @@ func (c *Controller) AcquireDownload(caller Caller, transferBytes int64) (stream
 		stream.Release()
 	}
 	return stream, err
+}
+
+// AcquireSubscription reserves sizeBytes for a response that never ends. It does not wait.
+func (c *Controller) AcquireSubscription(client ClientID, sizeBytes int) (Reservation, error) {
+	reservation, isReserved := c.tryAcquireBelow(client, sizeBytes, subscriptionCeiling, lightSubscriptionCeiling)
+	if !isReserved {
+		return reservation, c.Streams.Refuse(sizeBytes)
+	}
+	return reservation, nil
+}
+
+// tryAcquireBelow is TryAcquire of Streams up to the fraction ceiling, or lightCeiling if client holds less than lightClientBytes.
+func (c *Controller) tryAcquireBelow(client ClientID, sizeBytes int, ceiling, lightCeiling float64) (Reservation, bool) {
+	if c.Streams.getHeldBytes(client) < lightClientBytes {
+		ceiling = lightCeiling
+	}
+	return c.Streams.TryAcquire(client, sizeBytes, c.Streams.ComputeCeiling(ceiling))
 }
 
 // tryAcquireReadAhead returns a stream that holds either more than MinStreamBytes or nothing.

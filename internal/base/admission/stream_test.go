@@ -71,3 +71,21 @@ func TestUploadsOfManyClientsLeaveMemoryForAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestSubscriptionsLeaveMemoryForDownloadsAndUploads(t *testing.T) {
+	for _, testCase := range []struct{ sizeBytes, clientCount, expectedCount int }{{16 << 20, 1, 7}, {16 << 20, 1000, 9}, {2 << 20, 1, 63}, {2 << 20, 1000, 72}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newDefaultController()
+			subscriptions := acquireUntilRefused(func(caller Caller, _ int64) (stream Stream, err error) {
+				stream.Reservation, err = c.AcquireSubscription(caller.ID, testCase.sizeBytes)
+				return stream, err
+			}, 1, testCase.clientCount)
+			downloads := acquireUntilRefused(c.AcquireDownload, 10000, 10000)
+			uploads := acquireUntilRefused(c.AcquireStream, 20000, 10000)
+			if len(subscriptions) != testCase.expectedCount || len(downloads) < 800 || len(uploads) < 36 {
+				t.Errorf("%+v: %d subscriptions, %d downloads and %d uploads were admitted, expected at least 800 downloads and 36 uploads",
+					testCase, len(subscriptions), len(downloads), len(uploads))
+			}
+		})
+	}
+}

@@ -66,6 +66,13 @@ func (l *MemoryLease) GrowTo(sizeBytes int) (err error) {
 	return convertOverloadError(err)
 }
 
+// AcquireSubscription is GrowTo for a response that never ends. Those get only a part of the pool.
+func (l *MemoryLease) AcquireSubscription(sizeBytes int) (err error) {
+	l.request.Release()
+	l.request, err = l.Controller.AcquireSubscription(l.Caller.ID, sizeBytes)
+	return convertOverloadError(err)
+}
+
 // AcquireWindow leases buffers for a transfer of transferBytes, and returns the bound
 // that the transfer must observe. It is called at most once.
 func (l *MemoryLease) AcquireWindow(transferBytes int64) (windowBytes int, err error) {

@@ -37,11 +37,11 @@ func (h *handler) readBlobs(x *exchange) error {
 	if !isFollowing && x.query.Has("position") {
 		return protocol.Errorf(protocol.InvalidArgument, "query parameter position needs follow=true")
 	}
-	if err := x.Memory.GrowTo(blobStreamBytes); err != nil {
-		return err
-	}
 	if isFollowing {
 		return h.followBlobs(x, options)
+	}
+	if err := x.Memory.GrowTo(blobStreamBytes); err != nil {
+		return err
 	}
 	x.Header.Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(x, blobStreamBufferBytes)

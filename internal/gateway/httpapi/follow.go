@@ -146,6 +146,9 @@ func (h *handler) followBlobs(x *exchange, options []client.CatOption) error {
 	if err := decodePosition(x.query.Get("position"), &position); err != nil {
 		return err
 	}
+	if err := x.Memory.AcquireSubscription(blobStreamBytes); err != nil {
+		return err
+	}
 	var lines blobLineWriter
 	open := func(ctx context.Context) iter.Seq2[client.Blob, error] {
 		return h.BulkClient.Cat(ctx, x.Name, append(options, client.Follow(), client.ResumeFrom(&position))...)
@@ -163,7 +166,7 @@ func (h *handler) followObjects(x *exchange) error {
 	if err := cmp.Or(requireChunkedResponse(x), decodePosition(x.query.Get("position"), &position)); err != nil {
 		return err
 	}
-	if err := x.Memory.GrowTo(frontend.ListingBytes); err != nil {
+	if err := x.Memory.AcquireSubscription(frontend.ListingBytes); err != nil {
 		return err
 	}
 	open := func(ctx context.Context) iter.Seq2[client.ObjectEvent, error] {
