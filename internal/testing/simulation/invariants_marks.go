@@ -82,6 +82,7 @@ func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
 		f.slots[index+written] = f.pending
 	}
 	m.markWrites[f.log] = true
+	m.ledger.writtenMarks[f.log] = max(m.ledger.writtenMarks[f.log], f.pending)
 	err := f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
 	m.markWrites[f.log] = err == nil
 	return err
@@ -161,27 +162,34 @@ func (s *simulation) checkReportedMark(sender *machine, log cluster.EpochID, rep
 	return nil
 }
 
-// checkMarkedExtension examines the range that next adds to the seal of sealed. No member may have an uncommitted part
-// of it only if a member synced that part, and a fault destroyed it there. The result is then errMarkedBatchLost.
-func (s *simulation) checkMarkedExtension(next, sealed *cluster.Projection, added rangeset.Range) error {
+// checkMarkedExtension examines the range that seal, of next, adds to the log of sealed. No member may have an uncommitted part
+// of it only if a member synced that part, and a fault destroyed it there. If seal is final, it returns those of
+// these parts that lie below a mark and are intact on no server that the chain still has.
+func (s *simulation) checkMarkedExtension(next, sealed *cluster.Projection, seal cluster.Seal, added rangeset.Range) (rangeset.Set, error) {
 	log := sealed.ID()
 	added.Start = max(added.Start, s.monitor.watermarks[log])
 	if !sealed.HasMarks() || added.IsEmpty() {
-		return nil
+		return nil, nil
 	}
-	var held, destroyed rangeset.Set
+	var held, destroyed, remaining rangeset.Set
+	var highestMark uint64
 	for _, member := range next.Members {
 		held = held.Union(collectRanges(scanLog(s.findMachine(member.Name), log))[log.Number])
 	}
 	for _, member := range sealed.Members {
-		destroyed = destroyed.Union(s.findMachine(member.Name).ledger.collectLostRanges(log, 0))
+		m := s.findMachine(member.Name)
+		destroyed = destroyed.Union(m.ledger.collectLostRanges(log, 0))
+		highestMark = max(highestMark, m.ledger.writtenMarks[log])
+		if !s.registry.clusterMap.Chains[sealed.Chain].HasDeparted(member.Name, sealed) {
+			remaining = remaining.Union(collectRanges(scanLog(m, log))[log.Number])
+		}
 	}
 	lost := held.Gaps(added)
 	if unexplained := lost.Subtract(destroyed); len(unexplained) > 0 {
-		return fmt.Errorf("R11: the seal of log %v includes %v, which no member has and no fault destroyed", log, unexplained)
+		return nil, fmt.Errorf("R11: the seal of log %v includes %v, which no member has and no fault destroyed", log, unexplained)
 	}
-	if len(lost) > 0 {
-		return errMarkedBatchLost
+	if !seal.IsFinal() {
+		return nil, nil
 	}
-	return nil
+	return lost.Subtract(remaining).Intersect(rangeset.Set{}.Add(rangeset.Range{End: highestMark})), nil
 }

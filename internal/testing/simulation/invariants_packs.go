@@ -169,7 +169,7 @@ func (s *simulation) checkNewPack(path string, p *decodedPack, content []byte) e
 func (s *simulation) mayEndEarly(log cluster.EpochID, end uint64) bool {
 	chain := s.registry.projections[log].Chain
 	// A restore has other segments than the old servers had, and may lack any part of their logs.
-	if s.registry.clusterMap.Chains[chain].Gap != nil {
+	if gap := s.registry.clusterMap.Chains[chain].Gap; gap != nil && log.Number <= gap.Logs[len(gap.Logs)-1].Epoch {
 		return true
 	}
 	// Two histories may end one log at different lengths.

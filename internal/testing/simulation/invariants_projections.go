@@ -34,6 +34,7 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	}) {
 		return fmt.Errorf("R11: seals %v do not extend the open seals %v", next.Seals, openSeals)
 	}
+	var result error
 	for index, seal := range next.Seals {
 		s.countSeal(openSeals[index], seal)
 		sealed := s.registry.histories[next.Chain][seal.Epoch-1]
@@ -41,10 +42,14 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 			return err
 		}
 		added := rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
-		if err := s.checkMarkedExtension(next, sealed, added); err != nil {
+		lost, err := s.checkMarkedExtension(next, sealed, seal, added)
+		if err != nil {
 			return err
 		}
-		uncommitted := s.findMissing(sealed, sealed.ID(), added, 0)
+		if len(lost) > 0 {
+			result = errMarkedBatchLost
+		}
+		uncommitted := s.findMissing(sealed, sealed.ID(), added, 0).Subtract(lost)
 		uncopied := s.findMissing(next, sealed.ID(), added, parent.Epoch)
 		if len(uncommitted) > 0 {
 			s.counters["seal: includes uncommitted batches"]++
@@ -53,7 +58,7 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 			return fmt.Errorf("R11: seal %v includes the uncommitted ranges %v, but a new member lacks %v", seal, uncommitted, uncopied)
 		}
 	}
-	return nil
+	return result
 }
 
 // findMissing returns the parts of a range of log that some member of projection lacks.

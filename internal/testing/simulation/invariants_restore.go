@@ -64,7 +64,8 @@ func (s *simulation) isRestorable(batches map[cluster.EpochID]rangeset.Set, rece
 	return slices.ContainsFunc(s.records.byReceipt[receiptKey{receipt.Name, receipt.Offset, receipt.Length, receipt.Checksum}], func(id batchID) bool {
 		// A redirect on another chain has the same receipt.
 		seal, isAncestor := s.registry.findSealAt(s.registry.findLatestProjection(file.Chain), id.log)
-		if earlier, isDeclared := s.mirror.batchesAtDeclaration[file.Chain]; isDeclared && !earlier[id.log].Contains(id.logRange) {
+		isDeclared := slices.ContainsFunc(s.registry.clusterMap.Chains[file.Chain].ListLostRanges(id.log.Number), id.logRange.Overlaps)
+		if isDeclared && !s.mirror.batchesAtDeclaration[file.Chain][id.log].Contains(id.logRange) {
 			return false
 		}
 		return isAncestor && id.logRange.End <= seal.Length && batches[id.log].Contains(id.logRange)

@@ -50,6 +50,8 @@ type ledger struct {
 	// marks holds the highest synced mark of each log, and markPaths the files that have had one.
 	marks     map[cluster.EpochID]uint64
 	markPaths map[string]bool
+	// writtenMarks also counts the marks whose sync has not returned.
+	writtenMarks map[cluster.EpochID]uint64
 }
 
 type syncedCopy struct {
@@ -63,6 +65,7 @@ func newLedger() ledger {
 		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
 		damagedPackBlocks: map[packStart]rangeset.Set{}, inheritableDamage: map[string]rangeset.Set{}, syncedLengths: map[string]uint64{},
 		syncedRanges: map[cluster.EpochID]rangeset.Set{}, marks: map[cluster.EpochID]uint64{}, markPaths: map[string]bool{},
+		writtenMarks: map[cluster.EpochID]uint64{},
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -236,7 +237,7 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	for _, violation := range report.Violations {
 		o := violation.Operations[0]
 		switch {
-		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
+		case !isComplete && !slices.Contains([]string{"P1", "P3", "P4"}, violation.Promise):
 		case violation.Promise == "P4" && s.monitor.unfencedEpochs[serverEpoch{o.Server, o.Chain, o.Epoch}]:
 		case violation.Promise == "P5" && s.mayViolateRecovery(o):
 			s.counters["history: late append excused by its chain"]++
