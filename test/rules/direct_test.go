@@ -57,6 +57,9 @@ func TestR1OffsetsTakeOneHop(t *testing.T) {
 		s.bypassChain()
 		headDurables, middleWatermarks := s.a.countFrames(protocol.TypeDurable), s.b.countFrames(protocol.TypeWatermark)
 		receipt := s.sendWrite(s.newAppend("direct")).expectReceipt()
+		if !s.hasMarks {
+			expectEqual(s, "durable offsets from the head before the receipt", *headDurables, 2)
+		}
 		s.sleep(settleDuration)
 		expectEqual(s, "durable offsets from the head, for the batch and its commit record", *headDurables, 2)
 		expectEqual(s, "watermarks from the middle", *middleWatermarks, 0)

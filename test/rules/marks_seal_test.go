@@ -178,24 +178,26 @@ func TestR11PowerLossAloneLosesNoMarkedRange(t *testing.T) {
 
 func TestR11BatchWithoutAMarkThatIsTornEverywhereEndsTheLog(t *testing.T) {
 	t.Parallel()
-	runScriptWithMarks(t, func(s *script) {
-		payload := string(generateBytes(0, record.BlockBytes))
-		blob := unrecordedBlob{payload, locateNext(s.appendBlob("first"), payload), map[*machine]filePosition{}}
-		for _, m := range s.machines {
-			m.isMarkBlocked = true
-		}
-		s.sendWrite(s.newAppend(payload)).expectPending()
-		s.killAll()
-		for _, m := range s.machines {
-			path, offset := m.findPayload(payload)
-			blob.positions[m] = filePosition{path, offset}
-			blob.replaceSector(m, 5000, make([]byte, sectorBytes))
-			m.isMarkBlocked = false
-		}
-		s.startMembers(s.machines...)
-		s.sendRead(blob.receipt).expectError(protocol.Unwritten)
-		expectEqual(s, "missing bytes", *s.a.getStatus().MissingBytes, 0)
-	})
+	for name, tearCopy := range copyTears {
+		t.Run(name, func(t *testing.T) {
+			runScriptWithMarks(t, func(s *script) {
+				payload := string(generateBytes(0, 3*record.BlockBytes))
+				blob := unrecordedBlob{payload, locateNext(s.appendBlob("first"), payload), map[*machine]filePosition{}}
+				for _, m := range s.machines {
+					m.isMarkBlocked = true
+				}
+				s.sendWrite(s.newAppend(payload)).expectPending()
+				s.killAll()
+				for index, m := range s.machines {
+					path, offset := m.findPayload(payload)
+					blob.positions[m] = filePosition{path, offset}
+					tearCopy(blob, m, index)
+					m.isMarkBlocked = false
+				}
+				s.expectEndOfLogBefore(blob)
+			})
+		})
+	}
 }
 
 func TestR11WitnessOverridesAMark(t *testing.T) {

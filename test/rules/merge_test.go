@@ -423,35 +423,50 @@ func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
 	}
 }
 
+// copyTears leave the copies of a batch of 3 blocks as a power loss before its sync can.
+var copyTears = map[string]func(blob unrecordedBlob, m *machine, index int){
+	"zeros": func(b unrecordedBlob, m *machine, _ int) { b.replaceSector(m, 5000, make([]byte, sectorBytes)) },
+	"stale bytes": func(b unrecordedBlob, m *machine, index int) {
+		b.replaceSector(m, 5000, generateBytes(byte(10+index), sectorBytes))
+	},
+	"header": func(b unrecordedBlob, m *machine, index int) {
+		b.replaceSector(m, 0, bytes.Repeat([]byte{byte(index)}, sectorBytes))
+	},
+	"short file": func(b unrecordedBlob, m *machine, index int) {
+		m.disks.Truncate(b.positions[m].path, b.positions[m].offset+int64(5000*index))
+	},
+	"one corrupt copy beside files without its payload": func(b unrecordedBlob, m *machine, index int) {
+		if index == 0 {
+			b.flipTwoBits(m, 100)
+		} else {
+			m.disks.Truncate(b.positions[m].path, b.positions[m].offset)
+		}
+	},
+	"one corrupt copy beside short files": func(b unrecordedBlob, m *machine, index int) {
+		b.flipTwoBits(m, 100)
+		if index == 0 {
+			b.flipBit(m, 2*record.BlockBytes)
+		} else {
+			m.disks.Truncate(b.positions[m].path, b.positions[m].offset+2*record.BlockBytes)
+		}
+	},
+}
+
+// expectEndOfLogBefore starts every member, and checks that the seal is final and omits blob.
+func (s *script) expectEndOfLogBefore(blob unrecordedBlob) {
+	s.Helper()
+	s.startMembers(s.machines...)
+	s.expectPendingMembers(1)
+	s.sendRead(blob.receipt).expectError(protocol.Unwritten)
+	for _, m := range s.machines {
+		expectEqual(s, "missing bytes of "+m.name, *m.getStatus().MissingBytes, 0)
+	}
+	s.appendBlob("later")
+}
+
 func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 	t.Parallel()
-	for name, tearCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
-		"zeros": func(b unrecordedBlob, m *machine, _ int) { b.replaceSector(m, 5000, make([]byte, sectorBytes)) },
-		"stale bytes": func(b unrecordedBlob, m *machine, index int) {
-			b.replaceSector(m, 5000, generateBytes(byte(10+index), sectorBytes))
-		},
-		"header": func(b unrecordedBlob, m *machine, index int) {
-			b.replaceSector(m, 0, bytes.Repeat([]byte{byte(index)}, sectorBytes))
-		},
-		"short file": func(b unrecordedBlob, m *machine, index int) {
-			m.disks.Truncate(b.positions[m].path, b.positions[m].offset+int64(5000*index))
-		},
-		"one corrupt copy beside files without its payload": func(b unrecordedBlob, m *machine, index int) {
-			if index == 0 {
-				b.flipTwoBits(m, 100)
-			} else {
-				m.disks.Truncate(b.positions[m].path, b.positions[m].offset)
-			}
-		},
-		"one corrupt copy beside short files": func(b unrecordedBlob, m *machine, index int) {
-			b.flipTwoBits(m, 100)
-			if index == 0 {
-				b.flipBit(m, 2*record.BlockBytes)
-			} else {
-				m.disks.Truncate(b.positions[m].path, b.positions[m].offset+2*record.BlockBytes)
-			}
-		},
-	} {
+	for name, tearCopy := range copyTears {
 		t.Run(name, func(t *testing.T) {
 			runScriptWithoutMarks(t, func(s *script) {
 				// The disks are given the state that a power loss before the receipt leaves.
@@ -459,13 +474,7 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 				for index, m := range s.machines {
 					tearCopy(blob, m, index)
 				}
-				s.startMembers(s.machines...)
-				s.expectPendingMembers(1)
-				s.sendRead(blob.receipt).expectError(protocol.Unwritten)
-				for _, m := range s.machines {
-					expectEqual(s, "missing bytes of "+m.name, *m.getStatus().MissingBytes, 0)
-				}
-				s.appendBlob("later")
+				s.expectEndOfLogBefore(blob)
 			})
 		})
 	}

@@ -16,28 +16,30 @@ const (
 	largeBlobBytes         = 4 << 20
 	// A medium blob commits within the timeout of a commit, and two do not.
 	mediumBlobBytes = 1536 << 10
+	// arrivalDelay lets both medium blobs reach the head before its link is slow, so that one batch waits for the other.
+	arrivalDelay = 50 * time.Millisecond
 )
 
 // startSlowAppend sends a large append, and limits the links of machines once that has reached the head.
 func (s *script) startSlowAppend(machines ...*machine) (large write, pending *call) {
 	s.Helper()
-	s.limitLinksAtNextBatch(machines...)
+	s.limitLinksAtNextBatch(0, machines...)
 	large = s.newAppend(strings.Repeat("L", largeBlobBytes))
 	return large, s.sendWrite(large).expectPending()
 }
 
 // startTwoSlowAppends is startSlowAppend for two medium blobs.
-func (s *script) startTwoSlowAppends(machines ...*machine) (calls []*call) {
-	s.limitLinksAtNextBatch(machines...)
+func (s *script) startTwoSlowAppends(minDelay time.Duration, machines ...*machine) (calls []*call) {
+	s.limitLinksAtNextBatch(minDelay, machines...)
 	for range 2 {
 		calls = append(calls, s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes))))
 	}
 	return calls
 }
 
-func (s *script) limitLinksAtNextBatch(machines ...*machine) {
-	// The requests that are sent now must reach the head before its link is slow, or no batch would wait for another.
-	arrivalTime := s.scheduler.Elapsed() + 50*time.Millisecond
+// limitLinksAtNextBatch also holds that batch until minDelay from now.
+func (s *script) limitLinksAtNextBatch(minDelay time.Duration, machines ...*machine) {
+	arrivalTime := s.scheduler.Elapsed() + minDelay
 	s.findHead().filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
 		if frameType == protocol.TypeBatch || frameType == protocol.TypePiece {
 			if delay := arrivalTime - s.scheduler.Elapsed(); delay > 0 {
@@ -75,7 +77,7 @@ func TestP5TailThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		start := s.scheduler.Elapsed()
-		s.startTwoSlowAppends(s.c)
+		s.startTwoSlowAppends(0, s.c)
 		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b).Epoch, 2)
 		s.appendBlob("small")
 		if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
@@ -109,7 +111,7 @@ func (s *script) expectRemoval(member *machine) {
 func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	t.Parallel()
 	runPerRole(t, runScriptWithoutMarks, func(s *script, member *machine) {
-		s.startTwoSlowAppends(member)
+		s.startTwoSlowAppends(arrivalDelay, member)
 		s.expectRemoval(member)
 	})
 }
@@ -117,8 +119,19 @@ func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 // With marks no receipt waits for the next batch, so a member may stay if each batch commits in time.
 func TestP5TwoBatchesWithMarksOnASlowLinkStopNoAppend(t *testing.T) {
 	t.Parallel()
-	runPerRole(t, runScriptWithMarks, func(s *script, member *machine) {
-		calls := s.startTwoSlowAppends(member)
+	checkAppendsBesideTwoSlowBatches(t, runScriptWithMarks, arrivalDelay)
+}
+
+// The second blob may reach a slow head only after the first has committed, and the head may then stay.
+func TestP5LinkThatSlowsBetweenTwoRequestsStopsNoAppend(t *testing.T) {
+	t.Parallel()
+	t.Run("with marks", func(t *testing.T) { checkAppendsBesideTwoSlowBatches(t, runScriptWithMarks, 0) })
+	t.Run("without marks", func(t *testing.T) { checkAppendsBesideTwoSlowBatches(t, runScriptWithoutMarks, 0) })
+}
+
+func checkAppendsBesideTwoSlowBatches(t *testing.T, run func(*testing.T, func(*script)), minDelay time.Duration) {
+	runPerRole(t, run, func(s *script, member *machine) {
+		calls := s.startTwoSlowAppends(minDelay, member)
 		for lastReceiptTime, isDone := s.scheduler.Elapsed(), false; !isDone; {
 			s.sleep(settleDuration)
 			areAnswered := calls[0].pending.IsDone() && calls[1].pending.IsDone()

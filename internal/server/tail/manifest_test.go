@@ -54,6 +54,7 @@ func TestReadManifestAfterAHandover(t *testing.T) {
 	}{
 		{name: "absent everywhere", expected: protocol.NotFound},
 		{name: "absent before the tail", server: "a", expected: protocol.NotFound},
+		{name: "absent before the tail in an unconfirmed epoch", server: "a", confirmError: wrongEpoch, expected: protocol.WrongEpoch},
 		{name: "absent in an unconfirmed epoch", confirmError: wrongEpoch, expected: protocol.WrongEpoch},
 		{name: "absent from a frozen slot", slots: fakeSlots{isFrozen: true}, expected: protocol.InvalidArgument},
 		{name: "unproven here", findError: protocol.Unavailable, expected: protocol.Unavailable},
