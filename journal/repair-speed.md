@@ -71,6 +71,16 @@ Neither were four connections and four jobs by themselves, because the shared ma
 Between the starts of two packs, each disk ran at 177 to 185 MB/s until the scrubbers began. Segments on hard disks reach only 89 MB/s per disk. A sync of a growing file costs 42 ms, and the peers read a log disk in turns of 1 MiB.
 Syncing once per stripe would need unpublished bytes in an open segment, which recovery and reclamation do not expect. It was not built.
 
+Single runs on the quiet 32-core machine, in MB/s:
+
+| Case | Result |
+| --- | --- |
+| Segments; with one connection per peer; with small chunks | 2,060; 1,533; 2,417 |
+| Segments with one job | 222. It was the VM's first run, so first uses of memory pages may explain much of it |
+| Packs of 512 MiB | **1,712**, with a p99 of 18 ms against 10 |
+| One core per server | 277. The median rose from 3.7 to 4.7 ms, and the p99 from 27 to 53 |
+| Rebuild of 8 emulated hard disks | 1,021, which is **128** per disk |
+
 ## What failed, and wrong guesses
 
 - **A timeout may drop the connection.** On the shared connection, a background fetch then failed the fill that a receipt waited for. That led to the separate connections.

@@ -61,7 +61,14 @@ func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 	next.MinimumFormat = cluster.LatestFormat
 	expectResult("change of the format by the oldest supported release", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next), nil)
 	expectResult("relay of a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
-	expectResult("relay of this release", callAsServer(cluster.LatestFormat, protocol.TypeSpace, epoch), nil)
+	// The new format makes the chain start an epoch with marks.
+	testutil.WaitUntilTrue(t, "a relay names the current epoch", func() bool {
+		projections, err = c.Client.Epochs(t.Context(), 0)
+		testutil.RequireNoError(t, err)
+		err = callAsServer(cluster.LatestFormat, protocol.TypeSpace, projections[len(projections)-1].ID())
+		return !errors.Is(err, protocol.WrongEpoch)
+	})
+	expectResult("relay of this release", err, nil)
 	expectResult("change by a command that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next.Next()), protocol.InvalidArgument)
 	expectResult("change by this release", head.CallJSON(t.Context(), protocol.TypeChangeMap, next.Next(), nil, requestTimeout), nil)
 
