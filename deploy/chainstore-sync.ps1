@@ -1,13 +1,13 @@
-# Stores one directory of an instrument on Windows (docs/instruments.md), as a scheduled task that starts
+# Stores the runs of an instrument on Windows (docs/instruments.md), as a scheduled task that starts
 # at boot. Edit the values, and run this file as an administrator. Unregister-ScheduledTask removes the task.
 #Requires -RunAsAdministrator
 $ErrorActionPreference = 'Stop'
 
-$taskName = 'chainstore-sync-run-42'
-$directory = 'D:\Runs\run-42'
-$name = 'lab1/sequencer-12/run-42'
-# If no file ends the run, replace --marker with --assume-complete.
-$options = '--endpoints store01:7100,store02:7100 --marker CopyComplete.txt'
+$taskName = 'chainstore-sync-sequencer-12'
+$directory = 'D:\Runs'
+$name = 'lab1/sequencer-12'
+# If no file ends a run, replace --runs and --marker with --assume-complete.
+$options = '--endpoints store01:7100,store02:7100 --runs --marker CopyComplete.txt'
 # Holds chainstore.exe, ca.crt and token. Let only administrators and the task's account read the token.
 $programDirectory = 'C:\Program Files\chainstore'
 # An account that can read the directory and the token.

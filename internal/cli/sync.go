@@ -62,7 +62,8 @@ func (f *directoryFlags) newConfig(env *environment, copier *transfer.Copier, is
 	return ingest.Config{Copier: copier, Directory: f.Directory, Name: f.Name, Filter: filter, OnResult: printResult}, err
 }
 
-func printSummary(env *environment, isJSON bool, summary ingest.Summary) {
+// formatSummary returns "" if summary counts nothing.
+func formatSummary(summary ingest.Summary) string {
 	var parts []string
 	for _, status := range []ingest.Status{
 		ingest.StatusStored, ingest.StatusPlanned, ingest.StatusEqual, ingest.StatusChanged, ingest.StatusStaged, ingest.StatusWaiting, ingest.StatusFailed,
@@ -74,20 +75,27 @@ func printSummary(env *environment, isJSON bool, summary ingest.Summary) {
 	if summary.ExcludedCount > 0 {
 		parts = append(parts, fmt.Sprint(summary.ExcludedCount, " excluded and not compared"))
 	}
-	if len(parts) > 0 {
-		// The outcome of the transfer decides the exit code.
-		_ = printResult(env, isJSON, summary, []string{fmt.Sprintf("%s; %s", strings.Join(parts, ", "), humanize.Bytes(uint64(summary.SizeBytes)))})
+	if len(parts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s; %s", strings.Join(parts, ", "), humanize.Bytes(uint64(summary.SizeBytes)))
+}
+
+func printSummary(env *environment, isJSON bool, summary ingest.Summary) {
+	if text := formatSummary(summary); text != "" {
+		_ = printResult(env, isJSON, summary, []string{text}) // The outcome of the transfer decides the exit code.
 	}
 }
 
 type syncCommand struct {
 	directoryFlags
-	Watch     bool           `help:"Keep running, also through outages. With --marker, exit once the marker is stored."`
+	Watch     bool           `help:"Keep running, also through outages. With --marker and without --runs, exit once the marker is stored."`
 	Marker    *string        `placeholder:"FILE_NAME" help:"The file that ends a run, relative to DIRECTORY; * ? [a-z] are wildcards. No name is stored before it exists, and it is stored last."`
 	Settle    *time.Duration `placeholder:"DURATION" help:"How long a file must be closed and unchanged (default: 30s, with --marker 10s)."`
 	Temporary []string       `sep:"none" placeholder:"PATTERN" help:"Files that wait for a rename or the marker (replaces the default; empty for none)."`
 	Merge     bool           `help:"Accept a NAME that has objects of put or an earlier release, or that lies in another run."`
 	DryRun    bool           `short:"n" help:"List what is left to store, and store nothing."`
+	runsFlags
 	uploadFlags
 	clientFlags
 }
@@ -109,6 +117,9 @@ func (c *syncCommand) Run(env *environment) error {
 		}
 		if config.Config, err = c.newConfig(env, copier, c.JSON, c.Watch || c.DryRun); err != nil {
 			return err
+		}
+		if c.Runs {
+			return c.syncRuns(env, config, c.JSON)
 		}
 		summary, err := ingest.Sync(env.ctx, config)
 		printSummary(env, c.JSON, summary)
@@ -135,6 +146,10 @@ func (c *syncCommand) readSyncFlags() (config ingest.SyncConfig, err error) {
 		err = protocol.Errorf(protocol.InvalidArgument, "--settle is %v, expected 0s to %v", config.SettleTime, maxSettleTime)
 	case c.Watch && c.DryRun:
 		err = protocol.Errorf(protocol.InvalidArgument, "--dry-run makes one pass, so omit --watch")
+	case !c.Runs && (c.RunPattern != nil || c.ParallelRuns != nil):
+		err = protocol.Errorf(protocol.InvalidArgument, "--run-pattern and --parallel-runs need --runs")
+	case c.Runs && config.Marker == "":
+		err = protocol.Errorf(protocol.InvalidArgument, "--runs needs --marker, the file that ends each run")
 	case config.Marker == "" && !c.AssumeComplete && !c.DryRun:
 		err = protocol.Errorf(protocol.InvalidArgument, "nothing shows that a closed file will not be written again, and a name is permanent; "+
 			"give --marker the file that ends the run, or add --assume-complete (CHAINSTORE_ASSUME_COMPLETE=true) to name each file after --settle")

@@ -30,6 +30,7 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 			err := s.storeRun(ctx, files)
 			if err == nil {
 				_ = os.Remove(s.index.file.Name()) // A state file that stays is harmless.
+				s.summary.storedFiles = files.computeDigest()
 				return nil
 			}
 			err = fmt.Errorf("the marker is not stored: %w", err)

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bufio"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"io"
 	"os"
@@ -38,6 +39,15 @@ func (s fingerprintSet) add(entry transfer.Entry) { s[computeFingerprint("", ent
 func (s fingerprintSet) contains(entry transfer.Entry) bool {
 	_, isMember := s[computeFingerprint("", entry)]
 	return isMember
+}
+
+// computeDigest returns equal values for equal sets. The value for an empty set is not zero.
+func (s fingerprintSet) computeDigest() fingerprint {
+	digest := fingerprint{1}
+	for member := range s {
+		subtle.XORBytes(digest[:], digest[:], member[:])
+	}
+	return digest
 }
 
 // index remembers the versions that need no more work, so that a restart does not read them

@@ -71,6 +71,9 @@ type Summary struct {
 	SizeBytes int64 `json:"bytes"`
 	// ExcludedCount counts the files and whole directories that Compare has ignored.
 	ExcludedCount int64 `json:"excluded,omitzero"`
+
+	// storedFiles is the digest of the versions that a Sync with a marker has stored, or zero.
+	storedFiles fingerprint
 }
 
 // run is what Sync and Compare share. It is safe for concurrent use.

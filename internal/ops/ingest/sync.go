@@ -39,6 +39,9 @@ type SyncConfig struct {
 	Merges bool
 	// OnNotice receives what a watching Sync is waiting for. Calls may overlap with OnResult.
 	OnNotice func(message string)
+
+	// endsIfDeleted makes a watching Sync fail once its directory is deleted, instead of waiting for another at its path.
+	endsIfDeleted bool
 }
 
 // syncer is the state of one Sync.
@@ -83,27 +86,40 @@ func Sync(ctx context.Context, config SyncConfig) (Summary, error) {
 }
 
 // syncTree is Sync for the directory that config.Directory leads to at present.
-func syncTree(ctx context.Context, config SyncConfig) (Summary, error) {
+func syncTree(ctx context.Context, config SyncConfig) (summary Summary, err error) {
+	err = withSyncer(config, func(s *syncer) error {
+		defer func() { summary = s.summary }()
+		return s.storeTree(ctx)
+	})
+	return summary, err
+}
+
+// withSyncer keeps the tree of config open while it calls use.
+func withSyncer(config SyncConfig, use func(*syncer) error) error {
 	r, err := newRun(config.Config)
 	if err != nil {
-		return Summary{}, err
+		return err
 	}
 	defer r.tree.Close()
 	s, err := newSyncer(r, config)
 	if err != nil {
-		return Summary{}, err
+		return err
 	}
+	return use(s)
+}
+
+func (s *syncer) storeTree(ctx context.Context) error {
+	config := s.config
 	// With a marker, a rule may still match a later file, so storeRun warns.
 	warn := s.warn
 	if s.gate != nil && !config.IsDryRun {
 		warn = func(error) {}
 	}
 	if err := s.checkRules(warn); err != nil {
-		return Summary{}, err
+		return err
 	}
 	if config.IsDryRun {
-		err := s.plan(ctx)
-		return s.summary, err
+		return s.plan(ctx)
 	}
 	defer func() {
 		if s.index != nil {
@@ -118,14 +134,14 @@ func syncTree(ctx context.Context, config SyncConfig) (Summary, error) {
 		start := time.Now()
 		err := s.synchronize(ctx)
 		if !config.IsWatching || !transfer.IsOutage(err) || ctx.Err() != nil {
-			return s.summary, err
+			return err
 		}
 		if time.Since(start) > 10*maxRetryDelay {
 			delay = minRetryDelay
 		}
 		config.OnNotice(fmt.Sprintf("retrying in %v: %v", delay, err))
 		if err := sleep(ctx, delay); err != nil {
-			return s.summary, err
+			return err
 		}
 	}
 }
@@ -225,6 +241,9 @@ var errVacantRootReplaced = errors.New("another directory has replaced one witho
 // checkRootPath fails if the path of a tree that has no marker leads to another directory, which
 // the instrument may now be writing. A tree that was only moved, or has a link at its path, continues.
 func (s *syncer) checkRootPath() error {
+	if s.config.endsIfDeleted && s.tree.IsDeleted() {
+		return fmt.Errorf("the directory was deleted before its marker was stored: %w", fs.ErrNotExist)
+	}
 	if isAtRoot, err := s.tree.IsAt(s.tree.Root); isAtRoot || err != nil || s.gate != nil && s.gate.findMarker() {
 		return nil
 	}

@@ -66,6 +66,13 @@ func (t Tree) IsAt(localPath string) (bool, error) {
 	return err == nil && os.SameFile(info, t.rootInfo), err
 }
 
+// IsDeleted reports whether the directory of t no longer exists at any path.
+func (t Tree) IsDeleted() bool {
+	// Some filesystems count no links of a directory, so its path decides first.
+	isAtRoot, _ := t.IsAt(t.Root)
+	return !isAtRoot && hasNoLinks(t.root)
+}
+
 // openRoot returns a new descriptor, because listings must not share an offset.
 func (t Tree) openRoot() (*os.File, error) {
 	if t.root != nil {
@@ -111,8 +118,7 @@ func (t Tree) openPath(relativePath string, isDirectory bool) (file *os.File, er
 // a directory that was deleted or replaced after it was opened just ends.
 func (t Tree) checkListed(directory *os.File, relativePath string) error {
 	if relativePath == "." {
-		// Some filesystems count no links of a directory, so its path decides first.
-		if isAtRoot, _ := t.IsAt(t.Root); !isAtRoot && hasNoLinks(directory) {
+		if t.IsDeleted() {
 			return &fs.PathError{Op: "open", Path: t.Root, Err: fs.ErrNotExist}
 		}
 		return nil

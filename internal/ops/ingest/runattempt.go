@@ -1,0 +1,128 @@
+package ingest
+
+// This file makes one attempt to store a run of SyncRuns.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+)
+
+// newRunConfig returns the configuration of a single pass over run.
+func (s *runScheduler) newRunConfig(run *trackedRun) SyncConfig {
+	config := s.SyncConfig
+	config.Directory = filepath.Join(s.Directory, filepath.FromSlash(run.path))
+	config.Name = s.Name + "/" + run.path
+	config.IsWatching, config.endsIfDeleted = false, true
+	config.OnNotice = func(message string) { s.OnNotice(fmt.Sprintf("run %q: %s", run.path, message)) }
+	config.OnResult = func(result FileResult) { s.reportFile(run, result) }
+	return config
+}
+
+// reportFile omits a problem that an earlier attempt has reported.
+func (s *runScheduler) reportFile(run *trackedRun, result FileResult) {
+	s.reportMutex.Lock()
+	defer s.reportMutex.Unlock()
+	switch {
+	case result.Err == nil:
+		delete(run.problems, result.Path)
+	case run.problems[result.Path] == result.Err.Error():
+		return
+	default:
+		run.problems[result.Path] = result.Err.Error()
+		result.Err = fmt.Errorf("run %q: %w", run.path, result.Err)
+	}
+	result.Path = path.Join(run.path, result.Path)
+	s.OnResult(result)
+}
+
+// lacksMarker is false for a run that cannot be opened, so that a pass reports the error.
+func (s *runScheduler) lacksMarker(run *trackedRun) (isMissing bool) {
+	_ = withSyncer(s.newRunConfig(run), func(tree *syncer) error {
+		isMissing = !tree.gate.hasMarker()
+		return nil
+	})
+	return isMissing
+}
+
+// computeTreeDigest returns the digest of the versions of the selected files.
+func computeTreeDigest(ctx context.Context, config SyncConfig) (digest fingerprint, err error) {
+	err = withSyncer(config, func(s *syncer) error {
+		files := fingerprintSet{}
+		for entry := range s.walk(".", nil, nil) {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			files.add(entry)
+		}
+		digest = files.computeDigest()
+		return nil
+	})
+	return digest, err
+}
+
+// storeRun sets the outcome of attempt. It reads no file of a tree for which the previous result is final.
+func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
+	run := attempt.run
+	config := s.newRunConfig(run)
+	config.IsWatching = attempt.isWatching
+	start := time.Now()
+	files, err := computeTreeDigest(ctx, config)
+	attempt.scanDuration = time.Since(start)
+	if attempt.isUnchanged = err == nil && files == run.files; attempt.isUnchanged {
+		return
+	}
+	result := RunResult{Path: run.path, Name: config.Name}
+	if err == nil {
+		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, files)
+	}
+	run.files = fingerprint{}
+	switch {
+	case err == nil:
+		run.files = result.storedFiles
+		attempt.hasStored = result.Status == StatusStored
+	case errors.Is(err, client.ErrUnwritten), transfer.IsOutage(err):
+		result.Status = StatusWaiting
+	case errors.Is(err, client.ErrWritten), errors.Is(err, client.ErrInvalidArgument):
+		// Only a change of the tree can end such a refusal.
+		result.Status, run.files = StatusFailed, files
+	default:
+		result.Status = StatusFailed
+	}
+	if err != nil {
+		result.Err = fmt.Errorf("run %q: %w", run.path, err)
+	}
+	attempt.result = result
+}
+
+// syncUnlessRecorded is Sync, unless the state directory has files as the digest of the stored run.
+// The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
+func syncUnlessRecorded(ctx context.Context, config SyncConfig, files fingerprint) (Status, Summary, error) {
+	if config.IsDryRun {
+		summary, err := Sync(ctx, config)
+		return StatusPlanned, summary, err
+	}
+	recordPath, err := config.Copier.FormatStatePath(ctx, "finished", config.Name)
+	if err != nil {
+		return StatusFailed, Summary{}, err
+	}
+	if recorded, err := os.ReadFile(recordPath); err == nil && bytes.Equal(recorded, files[:]) {
+		return StatusEqual, Summary{Counts: map[Status]int64{}, storedFiles: files}, nil
+	}
+	summary, err := Sync(ctx, config)
+	if err != nil {
+		return StatusFailed, summary, err
+	}
+	if err := transfer.CreateStateFile(recordPath, bytes.NewReader(summary.storedFiles[:])); err != nil {
+		config.OnNotice(fmt.Sprintf("cannot record that it is stored, so the next start will compare it again: %v", err))
+	}
+	return StatusStored, summary, nil
+}
