@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -19,20 +20,27 @@ import (
 const defaultBasePort = 7100
 
 type devCommand struct {
-	Dir          string `default:"chainstore-dev" help:"Directory of the cluster; an existing cluster is reopened."`
-	Chains       *int   `placeholder:"N" help:"Number of chains of 3 servers (default: 2)."`
-	BasePort     *int   `placeholder:"PORT" help:"First of two ports per node (default: 7100)."`
-	Disks        *int   `placeholder:"N" help:"Data directories per server (default: 1)."`
-	ArchiveDisks int    `placeholder:"N" help:"Archive directories per server. A reopened cluster can get more."`
-	Spares       int    `placeholder:"N" help:"Servers that belong to no chain."`
-	Secure       bool   `help:"Use TLS and tokens."`
-	S3           bool   `name:"s3" help:"Serve S3 too, on one more port per server."`
-	Mirror       string `type:"path" placeholder:"DIR" help:"Also run an agent that mirrors into this directory. It implies an archive disk."`
+	Dir          string   `default:"chainstore-dev" help:"Directory of the cluster; an existing cluster is reopened."`
+	Chains       *int     `placeholder:"N" help:"Number of chains of 3 servers (default: 2)."`
+	BasePort     *int     `placeholder:"PORT" help:"First of two ports per node (default: 7100)."`
+	Disks        *int     `placeholder:"N" help:"Data directories per server (default: 1)."`
+	ArchiveDisks int      `placeholder:"N" help:"Archive directories per server. A reopened cluster can get more."`
+	Spares       int      `placeholder:"N" help:"Servers that belong to no chain."`
+	Secure       bool     `help:"Use TLS and tokens."`
+	S3           bool     `name:"s3" help:"Serve S3 too, on one more port per server."`
+	CORSOrigin   []string `name:"cors-origin" sep:"none" placeholder:"ORIGIN" help:"Let pages of this origin read over HTTP and S3; repeat it for each."`
+	Mirror       string   `type:"path" placeholder:"DIR" help:"Also run an agent that mirrors into this directory. It implies an archive disk."`
 }
 
 func (c *devCommand) Run(env *environment) error {
 	config := localcluster.Config{Directory: c.Dir, ArchiveDisks: c.ArchiveDisks, Spares: c.Spares, Secure: c.Secure, S3: c.S3, Progress: env.stderr}
 	config.NeedsArchiveDisk = c.Mirror != ""
+	if _, err := frontend.NewOriginPolicy(c.CORSOrigin, c.Secure); err != nil {
+		return protocol.Errorf(protocol.InvalidArgument, "--cors-origin: %v", err)
+	}
+	for _, origin := range c.CORSOrigin {
+		config.ServerArguments = append(config.ServerArguments, "--cors-origin="+origin)
+	}
 	if !localcluster.Exists(c.Dir) {
 		config.BasePort = defaultBasePort
 	}

@@ -17,6 +17,7 @@ type serverCommand struct {
 	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
 	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
 	S3          string     `name:"s3" placeholder:"HOST:PORT" help:"Listen address for the S3 API."`
+	CORSOrigin  []string   `name:"cors-origin" sep:"none" placeholder:"ORIGIN" help:"Let pages of this origin, such as https://igv.org, read over HTTP and S3; repeat it for each."`
 	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory on a log disk; repeat it for each disk."`
 	ArchiveDir  []string   `type:"path" sep:"none" placeholder:"DIR" help:"Directory on an archive disk, which takes committed data in packs; repeat it for each disk."`
 	Registry    []string   `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
@@ -42,7 +43,7 @@ func (c *serverCommand) Run(env *environment) (err error) {
 		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
 		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env),
-		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess,
+		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess, CORSOrigins: c.CORSOrigin,
 	}
 	if config.Credentials, err = c.loadCredentials(); err != nil {
 		return err

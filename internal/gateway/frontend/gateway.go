@@ -43,6 +43,8 @@ type Gateway struct {
 	Metrics    *metrics.Requests
 	// Audit may be nil.
 	Audit *audit.Log
+	// Origins may be nil.
+	Origins *OriginPolicy
 	// StallTimeout replaces defaultStallTimeout for request bodies unless it is zero.
 	StallTimeout time.Duration
 }
@@ -54,6 +56,7 @@ func (g *Gateway) NewServer(handler http.Handler) *http.Server {
 	protocols.SetHTTP1(true)
 	return &http.Server{
 		Handler:           handler,
+		ConnContext:       addConnectionState,
 		Protocols:         &protocols,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
@@ -81,7 +84,14 @@ func (g *Gateway) Serve(writer http.ResponseWriter, request *http.Request, dispa
 	x := newExchange(g, writer, request)
 	defer x.Memory.Release()
 
-	operation, err := dispatch(x)
+	operation := "preflight"
+	isPreflight, err := g.Origins.apply(x)
+	if !isPreflight {
+		operation, err = dispatch(x)
+	}
+	if g.Origins != nil && x.Principal.Role != "" && !x.IsAnonymous {
+		findConnectionState(x.Context).authorizationTime = time.Now()
+	}
 	isAborted := err != nil && x.isCommitted && !x.AcceptsLateError
 	needsLinger := err != nil && x.hasLargeUnreadBody()
 	if needsLinger {

@@ -81,7 +81,7 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	}
 	x.Header.Set("Content-Type", format.contentType)
 	x.Header.Set("Content-Security-Policy", pagePolicy)
-	x.Header.Set("Vary", "Accept")
+	x.Header.Add("Vary", "Accept")
 
 	parent, _ := path.Split(strings.TrimSuffix(x.Name, "/"))
 	directory := indexedDirectory{x.Name, computeLinkBase(x.Request.URL.Path), x.Name != "" && x.Principal.AuthorizeListing(parent) == nil}

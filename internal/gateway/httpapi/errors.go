@@ -61,7 +61,7 @@ func sendError(shared *frontend.Exchange, err error) {
 		x.Header.Set("Retry-After", "1")
 	}
 	x.Header.Set("Cache-Control", "no-store")
-	x.Header.Set("Vary", "Accept")
+	x.Header.Add("Vary", "Accept")
 	x.Status = status
 	// A write error means that the caller has disconnected, so it cannot be reported.
 	_ = x.sendErrorBody(failure)

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/resources"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -33,6 +34,9 @@ type Config struct {
 	Address string
 	// HTTPAddress, S3Address and ProfileAddress may be empty, which disables that listener.
 	HTTPAddress, S3Address, ProfileAddress string
+
+	// CORSOrigins may read HTTP and S3 responses in a browser.
+	CORSOrigins []string
 
 	// Directories are on log disks, and ArchiveDirectories on archive disks.
 	Directories, ArchiveDirectories []string
@@ -85,6 +89,9 @@ func (c *Config) Validate() error {
 		if err := security.CheckListenAddress(listener.address, c.Credentials != nil, c.Insecure); err != nil {
 			return fmt.Errorf("%s: %w", listener.flag, err)
 		}
+	}
+	if _, err := frontend.NewOriginPolicy(c.CORSOrigins, c.Credentials != nil); err != nil {
+		return fmt.Errorf("--cors-origin: %w", err)
 	}
 	if err := security.CheckListenAddress(c.Address, c.Credentials != nil, c.Insecure); err != nil {
 		return fmt.Errorf("--listen: %w", err)

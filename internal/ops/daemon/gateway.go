@@ -94,8 +94,12 @@ func newGateway(config Config, storageServer *server.Server) (*frontend.Gateway,
 	if err != nil {
 		return nil, err
 	}
+	origins, err := frontend.NewOriginPolicy(config.CORSOrigins, config.Credentials != nil)
+	if err != nil {
+		return nil, err
+	}
 	return &frontend.Gateway{
 		Client: store, BulkClient: bulkStore, Admission: storageServer.Admission(), ClusterMap: storageServer.ClusterMap,
-		Logger: config.Logger, Audit: config.auditLog, Metrics: metrics.NewRequests(),
+		Logger: config.Logger, Audit: config.auditLog, Metrics: metrics.NewRequests(), Origins: origins,
 	}, nil
 }

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 )
 
 const (
@@ -60,11 +61,12 @@ type fileSchema struct {
 
 // serverOptions are copied into every server's configuration.
 type serverOptions struct {
-	Reserve     string `toml:"reserve,omitempty"`
-	ScrubRate   string `toml:"scrub-rate,omitempty"`
-	PackSize    string `toml:"pack-size,omitempty"`
-	AuditLog    string `toml:"audit-log,omitempty"`
-	AuditAccess bool   `toml:"audit-access,omitempty"`
+	Reserve     string   `toml:"reserve,omitempty"`
+	ScrubRate   string   `toml:"scrub-rate,omitempty"`
+	PackSize    string   `toml:"pack-size,omitempty"`
+	AuditLog    string   `toml:"audit-log,omitempty"`
+	AuditAccess bool     `toml:"audit-access,omitempty"`
+	CORSOrigins []string `toml:"cors-origin,omitempty"`
 }
 
 type hostDefaults struct {
@@ -124,6 +126,9 @@ func parseFile(path string, content []byte) (*File, error) {
 	options := schema.Server
 	if err := cmp.Or(p.checkSize("reserve", options.Reserve), p.checkSize("scrub-rate", options.ScrubRate), p.checkSize("pack-size", options.PackSize)); err != nil {
 		return nil, err
+	}
+	if _, err := frontend.NewOriginPolicy(options.CORSOrigins, !schema.Insecure); err != nil {
+		return nil, p.errorf("server.cors-origin", "cors-origin: %v", err)
 	}
 	for index, group := range schema.Hosts {
 		if err := p.addHosts(fmt.Sprintf("host.%d", index), group, schema.Defaults); err != nil {
