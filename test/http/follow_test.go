@@ -131,3 +131,23 @@ func TestIdleFollowersLeaveMemoryForUploadsAndListings(t *testing.T) {
 		}
 	}
 }
+
+// TestStalledBlobReadersLeaveMemoryForUploads opens more readers than fit into the pool, and reads none of their responses.
+func TestStalledBlobReadersLeaveMemoryForUploads(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1}))
+	for range 4 {
+		c.expectStatus(http.StatusCreated, http.MethodPost, "/v1/append/lab/camera", make([]byte, 8<<20))
+	}
+	for status := http.StatusOK; status == http.StatusOK; {
+		response, err := c.openRequest(http.MethodGet, "/v1/blobs/lab/camera", nil)
+		testutil.RequireNoError(t, err)
+		defer response.Body.Close()
+		if status = response.StatusCode; status != http.StatusOK && status != http.StatusTooManyRequests {
+			t.Fatalf("status = %d, expected 200 or 429", status)
+		}
+	}
+	c.expectStatus(http.StatusCreated, http.MethodPut, "/v1/objects/other/large", make([]byte, 20<<20))
+	c.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/other/", nil)
+	c.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/other/large", nil)
+}

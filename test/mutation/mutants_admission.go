@@ -22,6 +22,9 @@ var _ = registerMutants([]mutant{
 	{"admission", "Subscriptions take the memory of uploads", testID{"internal/base/admission", "TestSubscriptionsLeaveMemoryForDownloadsAndUploads"}, []edit{
 		{"base/admission/stream.go", "lightSubscriptionCeiling = 8.0 / 16", "lightSubscriptionCeiling = 1.0"},
 	}},
+	{"admission", "Readers of blobs take the memory of uploads", testID{"internal/base/admission", "TestFixedDownloadsLeaveMemoryForUploads"}, []edit{
+		{"base/admission/stream.go", "sizeBytes, downloadCeiling, lightDownloadCeiling); isReserved", "sizeBytes, 1, 1); isReserved"},
+	}},
 	{"admission", "A handshake of HTTP passes its queue", testID{"internal/base/platform", "TestLimitedHandshakeHoldsASlotUntilItsFirstWrite"}, []edit{
 		{"base/platform/queuedlistener.go", "slot := q.queue.acquire()", "slot := handshakeSlot{}"},
 	}},

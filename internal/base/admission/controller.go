@@ -51,7 +51,7 @@ type Controller struct {
 	// Excess bounds the part of Streams that ReserveExcess takes, and is acquired before that part.
 	// It has no memory of its own, so Status omits it.
 	Excess *Pool
-	// narrowDownloads is like Excess, for the downloads that buffer only MinDownloadBytes.
+	// narrowDownloads is like Excess, for the downloads that start beyond downloadCeiling.
 	narrowDownloads *Pool
 	// Slow is for the memory that is held until a client sends or reads.
 	Slow *Pool

@@ -57,8 +57,22 @@ func (c *Controller) AcquireDownload(caller Caller, transferBytes int64) (stream
 	if isReserved {
 		return stream, nil
 	}
-	sizeBytes := int(min(transferBytes, MinDownloadBytes))
-	if stream.narrow, err = c.narrowDownloads.Acquire(caller, sizeBytes, nil); err != nil {
+	return c.acquireNarrowDownload(stream, caller, int(min(transferBytes, MinDownloadBytes)))
+}
+
+// AcquireFixedDownload is AcquireDownload for a response that needs all of sizeBytes.
+func (c *Controller) AcquireFixedDownload(caller Caller, sizeBytes int) (stream Stream, err error) {
+	var isReserved bool
+	if stream.Reservation, isReserved = c.tryAcquireBelow(caller.ID, sizeBytes, downloadCeiling, lightDownloadCeiling); isReserved {
+		return stream, nil
+	}
+	return c.acquireNarrowDownload(stream, caller, sizeBytes)
+}
+
+// acquireNarrowDownload adds sizeBytes to stream, which holds nothing, or releases it.
+func (c *Controller) acquireNarrowDownload(stream Stream, caller Caller, sizeBytes int) (_ Stream, err error) {
+	// With little memory, one response may need more than that whole pool.
+	if stream.narrow, err = c.narrowDownloads.Acquire(caller, min(sizeBytes, c.narrowDownloads.ComputeCeiling(1)), nil); err != nil {
 		err = c.Streams.Refuse(sizeBytes)
 	} else {
 		stream.Reservation, err = c.Streams.Acquire(caller, sizeBytes, nil)

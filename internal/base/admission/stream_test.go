@@ -89,3 +89,22 @@ func TestSubscriptionsLeaveMemoryForDownloadsAndUploads(t *testing.T) {
 		})
 	}
 }
+
+func TestFixedDownloadsLeaveMemoryForUploads(t *testing.T) {
+	const sizeBytes = 16 << 20
+	for _, clientCount := range []int{1, 10000} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newDefaultController()
+			fixed := acquireUntilRefused(func(caller Caller, _ int64) (Stream, error) { return c.AcquireFixedDownload(caller, sizeBytes) }, 1, clientCount)
+			downloads := acquireUntilRefused(c.AcquireDownload, 10000, 10000)
+			uploads := acquireUntilRefused(c.AcquireStream, 20000, 10000)
+			if len(fixed) < 11 || len(downloads) < 90 || len(uploads) < 70 {
+				t.Errorf("clientCount=%d: %d fixed downloads, %d others and %d uploads were admitted, expected at least 11, 90 and 70", clientCount, len(fixed), len(downloads), len(uploads))
+			}
+		})
+	}
+	smallest := newController(platform.System{}, resources.Limits{MemoryBytes: 256 << 20}, 1)
+	if _, err := smallest.AcquireFixedDownload(Caller{ID: 1}, sizeBytes); err != nil {
+		t.Errorf("with 256 MiB of memory: %v", err)
+	}
+}

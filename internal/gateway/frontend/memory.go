@@ -73,6 +73,12 @@ func (l *MemoryLease) AcquireSubscription(sizeBytes int) (err error) {
 	return convertOverloadError(err)
 }
 
+// AcquireFixedDownload leases sizeBytes from the part of the pool that downloads may take. It replaces AcquireWindow.
+func (l *MemoryLease) AcquireFixedDownload(sizeBytes int) (err error) {
+	l.stream, err = l.Controller.AcquireFixedDownload(l.Caller, sizeBytes)
+	return convertOverloadError(err)
+}
+
 // AcquireWindow leases buffers for a transfer of transferBytes, and returns the bound
 // that the transfer must observe. It is called at most once.
 func (l *MemoryLease) AcquireWindow(transferBytes int64) (windowBytes int, err error) {

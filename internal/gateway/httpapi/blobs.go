@@ -40,7 +40,7 @@ func (h *handler) readBlobs(x *exchange) error {
 	if isFollowing {
 		return h.followBlobs(x, options)
 	}
-	if err := x.Memory.GrowTo(blobStreamBytes); err != nil {
+	if err := x.Memory.AcquireFixedDownload(blobStreamBytes); err != nil {
 		return err
 	}
 	x.Header.Set("Content-Type", "application/x-ndjson")
