@@ -12,7 +12,7 @@ type Chain struct {
 	MayHaveImitations func(log cluster.EpochID) bool
 	// FindCommittedLength is called without a mutex of the store, and only by the archiver, a repair or ReadWrites.
 	FindCommittedLength func(log cluster.EpochID) CommittedLength
-	// ListWaived returns the lost ranges of a log that were ever waived. Only Lookup calls it, and it must take no lock.
+	// ListWaived returns the lost ranges of a log that were ever waived. Only Lookup and ReadCached call it, and it must take no lock.
 	ListWaived func(epochNumber uint64) rangeset.Set
 }
 
@@ -22,6 +22,9 @@ func (c Chain) withDefaults() Chain {
 	}
 	if c.FindCommittedLength == nil {
 		c.FindCommittedLength = func(cluster.EpochID) CommittedLength { return CommittedLength{} }
+	}
+	if c.ListWaived == nil {
+		c.ListWaived = func(uint64) rangeset.Set { return nil }
 	}
 	return c
 }

@@ -41,6 +41,9 @@ func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset 
 		if err := s.readPackContent(requester, run, destination[count:part.End-offset], run.LocatePayload(part.Start), readAheadEnd); err != nil {
 			return count, err
 		}
+		if len(destination) <= MaxCachedReadBytes {
+			s.chunkRuns.Add(name, run, nil)
+		}
 		count = int(part.End - offset)
 	}
 	return count, nil
@@ -75,11 +78,15 @@ func (s *Store) findPackedRuns(name string, bounds rangeset.Range, visibleLength
 	return runs
 }
 
+func isPackOf(view extent.View, run *index.Run) bool {
+	return view.IsPack && view.Range == rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}
+}
+
 // readPackContent reads verified content of the pack of run, and loads ahead as far as the
 // position readAheadEnd, which may be 0. It has any damage examined in the background.
 func (s *Store) readPackContent(requester diskqueue.Requester, run index.Run, destination []byte, position, readAheadEnd uint64) error {
 	view, err := s.extents.Read(requester, run.Log, run.ExtentStart, func(view extent.View) error {
-		if !view.IsPack || view.Range != (rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}) {
+		if !isPackOf(view, &run) {
 			return errRunMoved
 		}
 		return s.files.NewPackReader(requester, view.Segment, pack.LocateBlocks(rangeset.Range{End: readAheadEnd}).End).ReadContent(destination, position)

@@ -44,7 +44,13 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if handle != nil {
 		defer handle.Release()
 	}
-	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, run, query.OmitsLostRuns) }
+	readRun := func(run index.Run) ([]byte, error) {
+		encoded, err := s.readRunForQuery(requester, run, query.OmitsLostRuns)
+		if err == nil && run.PackEnd == 0 && query.Kind == protocol.QueryChunks && query.Range.Length() <= MaxCachedReadBytes {
+			s.chunkRuns.Add(query.Name, run, encoded)
+		}
+		return encoded, err
+	}
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.config.Chain.ListWaived}
 	for _, builder := range builders {
 		search.AddBuilder(builder)

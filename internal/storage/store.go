@@ -110,7 +110,7 @@ type Config struct {
 	// ReserveBytes is the size of each disk's main reserve file, and scales the margins of
 	// free space. Zero means 64 MiB.
 	ReserveBytes uint64
-	// CacheBytes bounds the cache of index runs. Zero means 32 MiB, or less if the process has little memory.
+	// CacheBytes bounds each of the two caches of index runs. Zero means 32 MiB, or less if the process has little memory.
 	CacheBytes int
 }
 
@@ -147,6 +147,7 @@ type Store struct {
 	archiver  *archive.Archiver
 
 	runs           *runCache
+	chunkRuns      *index.ChunkRunCache
 	checksumErrors atomic.Uint64
 	retained       retainedState
 	// extentMutex is the mutex of extents and of the disks' owner.
@@ -170,11 +171,12 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.PackBytes = cmp.Or(config.PackBytes, defaultPackBytes)
+	config.CacheBytes = cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))
 	config.Chain = config.Chain.withDefaults()
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
-		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))),
+		files: segment.NewFileCache(), runs: newRunCache(config.CacheBytes), chunkRuns: index.NewChunkRunCache(config.CacheBytes),
 		invalidRanges: map[cluster.EpochID]rangeset.Set{},
 	}
 	s.createParts()

@@ -37,7 +37,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", " || !view.History.Contains(file.Epoch)", ""},
 	}},
 	{"R8", "A block is not verified on read", nameScript("TestR8DamagedBlockIsReadFromAPeerAndRepaired"), []edit{
-		{"server/lookup/payload.go", "checksum.Compute(block) != entry.BlockChecksum(payloadOffset/record.BlockBytes)", "false && checksum.Compute(block) != entry.BlockChecksum(payloadOffset/record.BlockBytes)"},
+		{"format/record/record.go", "checksum.Compute(block) != e.BlockChecksum(", "false && checksum.Compute(block) != e.BlockChecksum("},
 	}},
 	{"R8", "A damaged block is not repaired", nameScript("TestR8DamagedBlockIsReadFromAPeerAndRepaired"), []edit{
 		{"server/lookup/payload.go", "f.Store.ReportDamage(location.Log, location.Batch)", ""},

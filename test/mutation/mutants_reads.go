@@ -1,7 +1,21 @@
 package main
 
-// Mutants of the reads that members other than the tail serve.
+var cachedReadTest = testID{"internal/storage", "TestReadCachedReturnsOnlyVisibleVerifiedBytes"}
+
+// Mutants of the reads from RAM, and of those that members other than the tail serve.
 var _ = registerMutants([]mutant{
+	{"R8", "A cached block is not verified", cachedReadTest, []edit{
+		{"storage/cachedread.go", "blocks)) > 0 {", "blocks)) < 0 {"},
+	}},
+	{"R1", "A cached read returns an invisible run of a pack", cachedReadTest, []edit{
+		{"storage/cachedread.go", "run.LastBatchEnd <= visibleLength(run.Log) && ", ""},
+	}},
+	{"R1", "A cached read leaves its invisible end unfilled", testID{"internal/storage", "TestReadCachedJoinsChunksUpToTheVisibleLength"}, []edit{
+		{"storage/cachedread.go", " || chunks[len(chunks)-1].Range().End < bounds.End", ""},
+	}},
+	{"R8", "A cached read returns a chunk of a waived range", cachedReadTest, []edit{
+		{"storage/cachedread.go", "!isFound || slices", "!isFound || false && slices"},
+	}},
 	{"R7", "A member reports absence at its own watermark", nameScript("TestR7MemberDoesNotDenyWhatTheTailMayHaveReturned"), []edit{
 		{"server/lookup/current.go", " || replica.IsTail()", " || true"},
 	}},

@@ -55,6 +55,7 @@ func (OS) Open(path string, flags Flags) (File, error) {
 		return writeBehindFile{file}, nil
 	}
 	if flags == 0 {
+		file.isInMemory = isInMemory(descriptor)
 		return bufferedFile{file}, nil
 	}
 	return newDirectFile(file), nil

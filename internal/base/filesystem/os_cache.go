@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -29,7 +30,7 @@ var prefetchSlots sync.Map
 func (f bufferedFile) IsCached(r rangeset.Range) (isCached bool) {
 	_ = f.call("read", func(descriptor int) error { // ReadAt reports a failure.
 		var lastByte [1]byte
-		isCached = readIfCached(descriptor, r, lastByte[:])
+		isCached = readIfCached(descriptor, f.isInMemory, r, lastByte[:])
 		return nil
 	})
 	return isCached
@@ -38,7 +39,7 @@ func (f bufferedFile) IsCached(r rangeset.Range) (isCached bool) {
 // ReadCached implements CachedFile.
 func (f bufferedFile) ReadCached(destination []byte, offset int64) (isCached bool) {
 	_ = f.call("read", func(descriptor int) error { // ReadAt reports a failure.
-		isCached = ReadCachedDescriptor(uintptr(descriptor), destination, offset)
+		isCached = readRangeIfCached(descriptor, f.isInMemory, destination, offset)
 		return nil
 	})
 	return isCached
@@ -46,28 +47,52 @@ func (f bufferedFile) ReadCached(destination []byte, offset int64) (isCached boo
 
 // ReadCachedDescriptor is CachedFile.ReadCached for a file that a library has opened.
 func ReadCachedDescriptor(descriptor uintptr, destination []byte, offset int64) bool {
+	return readRangeIfCached(int(descriptor), false, destination, offset)
+}
+
+func readRangeIfCached(descriptor int, isKnownInMemory bool, destination []byte, offset int64) bool {
 	r := rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(destination))}
-	return offset >= 0 && !r.IsEmpty() && readIfCached(int(descriptor), r, destination)
+	return offset >= 0 && !r.IsEmpty() && readIfCached(descriptor, isKnownInMemory, r, destination)
 }
 
 // readIfCached fills suffix with the end of r if all of r is cached. Neither of its two calls
 // suffices: cachestat counts pages that are still being read, and on recent kernels a read
 // with RWF_NOWAIT starts the device. On a filesystem without RWF_NOWAIT any read can block,
 // so nothing counts as cached there, unless it has no device.
-func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
+func readIfCached(descriptor int, isKnownInMemory bool, r rangeset.Range, suffix []byte) bool {
 	var status unix.Cachestat_t
 	pageBytes := uint64(os.Getpagesize())
 	pageCount := (r.End-1)/pageBytes - r.Start/pageBytes + 1
-	statusErr := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: r.Start, Len: r.Length()}, &status, 0)
-	if statusErr == nil && status.Cache < pageCount {
+	queried := unix.CachestatRange{Off: r.Start, Len: r.Length()}
+	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, uintptr(descriptor), uintptr(unsafe.Pointer(&queried)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+	if errno == 0 && status.Cache < pageCount {
 		return false
 	}
 	offset := int64(r.End) - int64(len(suffix))
-	count, err := unix.Preadv2(descriptor, [][]byte{suffix}, offset, unix.RWF_NOWAIT)
-	if errors.Is(err, unix.EOPNOTSUPP) && isInMemory(descriptor) {
-		count, err = unix.Pread(descriptor, suffix, offset)
+	if !isKnownInMemory {
+		count, err := readWithoutDevice(descriptor, suffix, offset, unix.RWF_NOWAIT)
+		if !errors.Is(err, unix.EOPNOTSUPP) || !isInMemory(descriptor) {
+			return err == nil && count == len(suffix)
+		}
 	}
+	count, err := readWithoutDevice(descriptor, suffix, offset, 0)
 	return err == nil && count == len(suffix)
+}
+
+// readWithoutDevice is preadv2 for a call that does not block. A short one is not announced to the
+// runtime, since that wakes its monitor. See journal/system-calls.md.
+func readWithoutDevice(descriptor int, destination []byte, offset int64, flags int) (int, error) {
+	if len(destination) > maxQueuedReadBytes {
+		return unix.Preadv2(descriptor, [][]byte{destination}, offset, flags)
+	}
+	vector := unix.Iovec{Base: &destination[0]}
+	vector.SetLen(len(destination))
+	// The kernel takes the offset as its low and its high word, and ignores the latter if a word has 64 bits.
+	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), uintptr(flags))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 // isInMemory reports whether a file is on tmpfs. Only such files have seals, and unlike statfs, that question never reaches a disk.

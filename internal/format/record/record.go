@@ -4,6 +4,7 @@ package record
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
@@ -129,6 +130,25 @@ func (e *Entry) BlockChecksum(index uint64) checksum.Sum {
 		return e.Checksum
 	}
 	return e.Location.BlockChecksums[index]
+}
+
+// AlignToBlocks extends r, a range of the payload, to whole blocks.
+func (e *Entry) AlignToBlocks(r rangeset.Range) rangeset.Range {
+	return rangeset.Range{Start: r.Start / BlockBytes * BlockBytes, End: min((r.End+BlockBytes-1)/BlockBytes*BlockBytes, e.Length)}
+}
+
+// FindInvalidBlocks verifies data, which starts at a block boundary of the
+// payload, and returns the payload ranges whose checksums do not match.
+func (e *Entry) FindInvalidBlocks(payloadOffset uint64, data []byte) rangeset.Set {
+	var invalid rangeset.Set
+	for block := range slices.Chunk(data, BlockBytes) {
+		end := payloadOffset + uint64(len(block))
+		if checksum.Compute(block) != e.BlockChecksum(payloadOffset/BlockBytes) {
+			invalid = invalid.Add(rangeset.Range{Start: payloadOffset, End: end})
+		}
+		payloadOffset = end
+	}
+	return invalid
 }
 
 // CountBlocks returns the length of Location.BlockChecksums for a payload size.

@@ -124,7 +124,7 @@ func (f *Finder) CheckPayload(request Request, entry *record.Entry) error {
 // any CRC. A lost block therefore counts as equal only if its damaged copies attest it, or
 // if isAuthentic states that a cryptographic digest does. Otherwise the error is DataLost.
 func (f *Finder) ComparePayload(request Request, entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
-	if uint64(len(payload)) != entry.PayloadBytes() || len(findInvalidBlocks(entry, 0, payload)) > 0 {
+	if uint64(len(payload)) != entry.PayloadBytes() || len(entry.FindInvalidBlocks(0, payload)) > 0 {
 		return false, ErrOtherBytes
 	}
 	var unproven error
@@ -163,7 +163,7 @@ func (f *Finder) CompletePayload(request Request, entry *record.Entry, prefix, s
 		}
 		for _, damaged := range lost.copies {
 			setPart(part, damaged)
-			if len(findInvalidBlocks(entry, part.Start, payload[part.Start:part.End])) == 0 {
+			if len(entry.FindInvalidBlocks(part.Start, payload[part.Start:part.End])) == 0 {
 				return nil
 			}
 		}

@@ -31,6 +31,7 @@ type Store interface {
 	Lookup(requester diskqueue.Requester, query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error)
 	ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)
 	ListLostRuns(log cluster.EpochID, r rangeset.Range) (records []protocol.LostRecord, isComplete bool, err error)
+	ReadCached(name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (isFilled bool)
 	ReadArchived(requester diskqueue.Requester, name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (count int, err error)
 	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead, complete func(index int, err error))
 	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)

@@ -5,15 +5,22 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+// ReadCached is storage.Store.ReadCached for the records whose commit is recorded. view must have a replica.
+func (f *Finder) ReadCached(view *epoch.View, name string, offset uint64, destination []byte) (isFilled bool) {
+	watermark := view.Replica.RecordedWatermark()
+	return f.Store.ReadCached(name, offset, destination, func(log cluster.EpochID) uint64 { return view.History.VisibleLength(log, watermark) })
+}
 
 // ReadPayload fills destination with verified bytes of entry's payload, starting
 // at payloadOffset. A block that is missing or damaged here comes from a peer.
@@ -25,10 +32,7 @@ func (f *Finder) ReadPayload(requester diskqueue.Requester, entry *record.Entry,
 func (f *Finder) ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead) error {
 	blockReads := slices.Clone(reads)
 	for index, read := range reads {
-		span := rangeset.Range{
-			Start: read.Offset / record.BlockBytes * record.BlockBytes,
-			End:   min((read.Range().End+record.BlockBytes-1)/record.BlockBytes*record.BlockBytes, read.Entry.Length),
-		}
+		span := read.Entry.AlignToBlocks(read.Range())
 		if span != read.Range() {
 			blocks := buffer.Get(int(span.Length()))
 			defer blocks.Release()
@@ -55,7 +59,7 @@ func (f *Finder) completeBlocks(requester diskqueue.Requester, read storage.Payl
 	location := &entry.Location
 	invalid := rangeset.Set{span}
 	if readError == nil {
-		if invalid = findInvalidBlocks(entry, span.Start, data); len(invalid) == 0 {
+		if invalid = entry.FindInvalidBlocks(span.Start, data); len(invalid) == 0 {
 			return nil
 		}
 	}
@@ -72,7 +76,7 @@ func (f *Finder) completeBlocks(requester diskqueue.Requester, read storage.Payl
 			body, err := peer.Fetch(protocol.FetchRequest{LogRange: storage.LocatePayload(location, blocks), Mode: protocol.FetchBlocks}, peerTimeout)
 			if err == nil && uint64(len(body.Bytes)) == blocks.Length() {
 				copy(data[blocks.Start-span.Start:], body.Bytes)
-				remaining = remaining.Union(findInvalidBlocks(entry, blocks.Start, body.Bytes))
+				remaining = remaining.Union(entry.FindInvalidBlocks(blocks.Start, body.Bytes))
 			} else {
 				remaining = remaining.Add(blocks)
 			}
@@ -112,7 +116,7 @@ func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry
 	var damagedCopies [][]byte
 	takeValidCopy := func(copies []byte) bool {
 		for candidate := range slices.Chunk(copies, len(block)) {
-			if len(findInvalidBlocks(entry, payloadOffset, candidate)) == 0 {
+			if len(entry.FindInvalidBlocks(payloadOffset, candidate)) == 0 {
 				copy(block, candidate)
 				return true
 			}
@@ -161,18 +165,4 @@ func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry
 		return &lostBlockError{cause, damagedCopies}
 	}
 	return protocol.Errorf(protocol.Unavailable, "bytes %v of the blob at offset %d of %q are missing or damaged on every server that could read its disks", damaged, entry.Offset, entry.Name)
-}
-
-// findInvalidBlocks verifies data, which starts at a block boundary of entry's
-// payload, and returns the payload ranges whose checksums do not match.
-func findInvalidBlocks(entry *record.Entry, payloadOffset uint64, data []byte) rangeset.Set {
-	var invalid rangeset.Set
-	for block := range slices.Chunk(data, record.BlockBytes) {
-		end := payloadOffset + uint64(len(block))
-		if checksum.Compute(block) != entry.BlockChecksum(payloadOffset/record.BlockBytes) {
-			invalid = invalid.Add(rangeset.Range{Start: payloadOffset, End: end})
-		}
-		payloadOffset = end
-	}
-	return invalid
 }

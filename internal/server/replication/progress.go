@@ -26,6 +26,9 @@ type Progress struct {
 // Watermark returns the offset below which the log is known to be committed.
 func (r *Replica) Watermark() uint64 { return r.watermark.Load() }
 
+// RecordedWatermark returns the log offset below which every commit is recorded. It does not exceed Watermark.
+func (r *Replica) RecordedWatermark() uint64 { return r.recordedWatermark.Load() }
+
 // Progress returns the current offsets and timing.
 func (r *Replica) Progress() Progress {
 	r.mutex.Lock()

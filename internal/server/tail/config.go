@@ -37,6 +37,7 @@ type Finder interface {
 	FindGap() *cluster.Gap
 	FindCurrent(view *epoch.View, search lookup.Search) (lookup.Result, error)
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
+	ReadCached(view *epoch.View, name string, offset uint64, destination []byte) (isFilled bool)
 	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
 	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead) error

@@ -32,39 +32,49 @@ const (
 // Tail is safe for concurrent use.
 type Tail struct {
 	Config
+	queue readQueue
 }
 
 // New returns the read path of a server.
-func New(config Config) *Tail { return &Tail{config} }
+func New(config Config) *Tail { return &Tail{Config: config} }
 
 // serveConfirmed runs serve on its own task once the epoch requested is confirmed. serve replies unless it returns an error.
 func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
-	confirm := func(view *epoch.View) {
-		if err := t.checkRole(view); err != nil {
-			request.Fail(err)
-			return
-		}
-		t.Epochs.StartConfirmation(view, func(err error) {
-			t.Runtime.Go(func() {
-				if err == nil {
-					platform.GrowStack()
-					err = serve(view)
-				}
-				if err != nil {
-					request.Fail(err)
-				}
-			})
+	t.confirmEpoch(request, requested, func(view *epoch.View) {
+		t.Runtime.Go(func() {
+			platform.GrowStack()
+			if err := serve(view); err != nil {
+				request.Fail(err)
+			}
 		})
-	}
+	})
+}
+
+// confirmEpoch calls onConfirmed, which must not block, once the epoch requested is confirmed. Otherwise it fails request.
+func (t *Tail) confirmEpoch(request *transport.Request, requested cluster.EpochID, onConfirmed func(view *epoch.View)) {
 	if view := t.Epochs.TryAdmit(requested); view != nil {
-		confirm(view)
+		t.confirmView(request, view, onConfirmed)
 		return
 	}
 	t.Runtime.Go(func() {
 		if view, err := t.Epochs.Admit(requested); err != nil {
 			request.Fail(err)
 		} else {
-			confirm(view)
+			t.confirmView(request, view, onConfirmed)
+		}
+	})
+}
+
+func (t *Tail) confirmView(request *transport.Request, view *epoch.View, onConfirmed func(view *epoch.View)) {
+	if err := t.checkRole(view); err != nil {
+		request.Fail(err)
+		return
+	}
+	t.Epochs.StartConfirmation(view, func(err error) {
+		if err != nil {
+			request.Fail(err)
+		} else {
+			onConfirmed(view)
 		}
 	})
 }
@@ -91,28 +101,42 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 	if read.Mode.ReturnsFileData() {
 		request.ExpectResponse(int(read.Length))
 	}
-	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
+	pending := dataRead{read, request, arrival}
+	if read.Mode == protocol.ReadData && read.Length > 0 && read.Length <= storage.MaxCachedReadBytes {
+		t.confirmEpoch(request, read.Epoch, func(view *epoch.View) { t.enqueueRead(confirmedRead{pending, view}) })
+		return
+	}
+	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error { return t.serveRead(view, pending) })
+}
+
+// serveRead replies unless it returns an error. The epoch of view is confirmed.
+func (t *Tail) serveRead(view *epoch.View, read dataRead) error {
+	request := read.request
+	if read.Mode == protocol.ReadCheck {
 		file, err := lookup.ResolveFile(view, t.Finder.FindGap(), read.Name)
 		if err != nil {
 			return err
 		}
-		requester := diskqueue.NewReader(request.Caller(), read.Length)
-		if read.Mode == protocol.ReadCheck {
-			return t.replyWithData(request, 0, arrival, func([]byte) error {
-				return t.visitChunks(requester, view, file, read, func([]record.Entry) error { return nil })
-			})
-		}
-		// Visible bytes never change, so a part can be read again without a confirmation.
-		readPart := func(offset int, data []byte) error {
-			if read.Mode == protocol.ReadData {
-				return t.readRange(requester, view, file, read.Name, read.Offset+uint64(offset), data)
-			}
-			return t.readRanges(read.Ranges, uint64(offset), data, func(fileOffset uint64, destination []byte) error {
-				return t.readRange(diskqueue.NewReader(request.Caller(), uint64(len(destination))), view, file, read.Name, fileOffset, destination)
-			})
-		}
-		request.SetReloader(readPart)
-		return t.replyWithData(request, read.Length, arrival, func(data []byte) error { return readPart(0, data) })
+		return t.replyWithData(request, 0, read.arrival, func([]byte) error {
+			return t.visitChunks(diskqueue.NewReader(request.Caller(), read.Length), view, file, read.ReadRequest, func([]record.Entry) error { return nil })
+		})
+	}
+	request.SetReloader(func(offset int, part []byte) error { return t.readPart(view, read, offset, part) })
+	return t.replyWithData(request, read.Length, read.arrival, func(data []byte) error { return t.readPart(view, read, 0, data) })
+}
+
+// readPart fills part with the response's data from offset on. Visible bytes never change, so it can be repeated without a confirmation.
+func (t *Tail) readPart(view *epoch.View, read dataRead, offset int, part []byte) error {
+	file, err := lookup.ResolveFile(view, t.Finder.FindGap(), read.Name)
+	if err != nil {
+		return err
+	}
+	caller := read.request.Caller()
+	if read.Mode == protocol.ReadData {
+		return t.readRange(diskqueue.NewReader(caller, read.Length), view, file, read.Name, read.Offset+uint64(offset), part)
+	}
+	return t.readRanges(read.Ranges, uint64(offset), part, func(fileOffset uint64, destination []byte) error {
+		return t.readRange(diskqueue.NewReader(caller, uint64(len(destination))), view, file, read.Name, fileOffset, destination)
 	})
 }
 
@@ -141,10 +165,15 @@ func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arriva
 		data.Release()
 		return err
 	}
+	t.sendData(request, data, length, arrival)
+	return nil
+}
+
+// sendData takes over data. length is what the statistics count.
+func (t *Tail) sendData(request *transport.Request, data *buffer.Buffer, length uint64, arrival time.Time) {
 	t.Reads.Record(length, t.Runtime.Now().Sub(arrival))
 	var field [protocol.ReadChecksumBytes]byte
 	request.Reply(codec.AppendUint64(field[:0], uint64(checksum.Compute(data.Bytes))), data)
-	return nil
 }
 
 // visitChunks calls visit with successive pages of the contiguous chunks that

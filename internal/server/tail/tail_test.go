@@ -55,6 +55,8 @@ func (f *fixture) FindCurrent(_ *epoch.View, search lookup.Search) (result looku
 	return result, f.findError
 }
 
+func (f *fixture) ReadCached(*epoch.View, string, uint64, []byte) bool { return false }
+
 func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) (int, error) {
 	return 0, nil
 }

@@ -304,3 +304,10 @@ func (t *Table) BeginLookup() (builders []*index.Builder, handle *catalog.Handle
 	defer t.mutex.Unlock()
 	return t.builders, t.config.Catalog.AcquireReady(), t.restoreCount
 }
+
+// ListBuilders returns the indexes in RAM. The caller must not modify the slice.
+func (t *Table) ListBuilders() []*index.Builder {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.builders
+}

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -135,6 +137,34 @@ func (c *FileCache) IsCached(key FileKey, r rangeset.Range) bool {
 	defer shared.release()
 	cached, hasCache := shared.File.(filesystem.CachedFile)
 	return hasCache && cached.IsCached(r)
+}
+
+// ReadCached fills destination from a file offset if IsCached would return true for that range.
+func (c *FileCache) ReadCached(key FileKey, destination []byte, offset uint64) (isFilled bool) {
+	shared, _ := c.acquireOpen(key)
+	if shared == nil {
+		return false
+	}
+	defer shared.release()
+	cached, hasCache := shared.File.(filesystem.CachedFile)
+	return hasCache && cached.ReadCached(destination, int64(offset))
+}
+
+// NewCachedReader returns a reader of a file whose reads fail unless ReadCached succeeds.
+func (c *FileCache) NewCachedReader(key FileKey) io.ReaderAt { return cachedReader{c, key} }
+
+var errNotCached = errors.New("the range is not in the page cache")
+
+type cachedReader struct {
+	files *FileCache
+	key   FileKey
+}
+
+func (r cachedReader) ReadAt(destination []byte, offset int64) (int, error) {
+	if !r.files.ReadCached(r.key, destination, uint64(offset)) {
+		return 0, errNotCached
+	}
+	return len(destination), nil
 }
 
 // Invalidate makes the next read open the file again.

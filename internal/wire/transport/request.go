@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/json"
+	"math"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -46,6 +47,13 @@ func (r *Request) ReserveResponse(sizeBytes int) (err error) {
 	r.ExpectResponse(sizeBytes)
 	r.responseMemory, err = r.ReserveMemory(sizeBytes)
 	return err
+}
+
+// TryReserveResponse is ReserveResponse that does not wait. After false, ReserveResponse may follow.
+func (r *Request) TryReserveResponse(sizeBytes int) (isReserved bool) {
+	r.ExpectResponse(sizeBytes)
+	r.responseMemory, isReserved = r.selectPool(r.conn.server.Admission.Responses, sizeBytes).TryAcquire(r.clientID, sizeBytes, math.MaxInt)
+	return isReserved
 }
 
 // ReserveMemory waits for sizeBytes of the responses' pools, or returns Overloaded. It is for stored
