@@ -71,7 +71,7 @@ type archiveProgress struct {
 
 // observeStep announces the step that operation starts, if any.
 func (s *simulation) observeStep(m *machine, operation memoryfilesystem.Operation, path string) {
-	events := []event{m.classifyReuseStep(operation, path)}
+	events := []event{s.classifyReuseStep(m, operation, path)}
 	if len(m.archiveDirectories) > 0 {
 		events = append(events, cmp.Or(m.advanceActivity(operation, path), m.classifyOtherStep(operation, path)))
 	}

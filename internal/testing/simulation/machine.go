@@ -66,11 +66,11 @@ type machine struct {
 	storageFaults, pauses, outages faultPeriods
 	// lostDuplicates are the batches that had several copies here when a fault destroyed one, since the process started.
 	lostDuplicates map[batchKey]bool
-	// newestSegments holds, by directory, the path of the last segment created. failedSegments are those whose
-	// directory then failed to sync. Their server may never have held them, even if another sync made them durable.
-	// A segment leaves both once it is opened for reading, which precedes every other deletion.
-	newestSegments map[string]string
-	failedSegments map[string]bool
+	// unnamedSegments holds, by task, the path of the segment that it has created, until it syncs that directory. failedSegments
+	// are those for which that sync failed. Their server has never held them, even if another task's sync made them durable.
+	// A segment leaves failedSegments once it is opened for reading, which precedes every other deletion.
+	unnamedSegments map[uint64]string
+	failedSegments  map[string]bool
 	// overwrites has, by path, the segments that were spare files. retiredPaths has the former path of each spare file.
 	overwrites   map[string]*overwrite
 	retiredPaths map[string]string
@@ -105,7 +105,7 @@ func (s *simulation) addServers(count int) []cluster.Server {
 		name := formatServerName(len(s.machines))
 		m := &machine{
 			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
-			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{}, staleDiskIDs: map[string]bool{},
+			lostDuplicates: map[batchKey]bool{}, unnamedSegments: map[uint64]string{}, failedSegments: map[string]bool{}, staleDiskIDs: map[string]bool{},
 			overwrites: map[string]*overwrite{}, retiredPaths: map[string]string{},
 			corruptedPacks: map[string][]packCorruption{}, progress: archiveProgress{activities: map[packStart]activity{}, finished: map[packStart]bool{}},
 		}
@@ -256,6 +256,14 @@ func (s *simulation) cutPower(m *machine) {
 	m.disks.Crash(s.Random)
 }
 
+// findUnnamedSegment returns the segment in directory that the current task has created and not yet made durable, or "".
+func (s *simulation) findUnnamedSegment(m *machine, directory string) string {
+	if path := m.unnamedSegments[s.CurrentTaskID()]; filepath.Dir(path) == directory {
+		return path
+	}
+	return ""
+}
+
 // interceptOperation is the hook of the disks of m.
 func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.Operation, path string) error {
 	s.ExitIfKilled()
@@ -267,19 +275,17 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 	err := s.simulateDisk(m, operation, path, isCached)
 	switch {
 	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
-		m.newestSegments[filepath.Dir(path)] = path
+		m.unnamedSegments[s.CurrentTaskID()] = path
 	case operation == memoryfilesystem.OperationOpen && m.overwrites[path] != nil && m.overwrites[path].hasWriter && !m.overwrites[path].isOpened:
 		m.overwrites[path].isOpened = true
-		m.newestSegments[filepath.Dir(path)] = path
+		m.unnamedSegments[s.CurrentTaskID()] = path
 	case operation == memoryfilesystem.OperationRename && err == nil && isSpare(path):
 		return s.checkRemoval(m, m.retiredPaths[path])
 	case operation == memoryfilesystem.OperationOpen && classifyFile(path) == "segment":
 		delete(m.failedSegments, path)
-		if m.newestSegments[filepath.Dir(path)] == path {
-			delete(m.newestSegments, filepath.Dir(path))
-		}
-	case operation == memoryfilesystem.OperationSyncDirectory && err != nil:
-		m.failedSegments[m.newestSegments[path]] = true
+	case operation == memoryfilesystem.OperationSyncDirectory && s.findUnnamedSegment(m, path) != "":
+		m.failedSegments[s.findUnnamedSegment(m, path)] = err != nil
+		delete(m.unnamedSegments, s.CurrentTaskID())
 	case operation == memoryfilesystem.OperationRemove && err == nil && holdsBatches(path) && !m.failedSegments[path]:
 		return s.checkRemoval(m, path)
 	case operation == memoryfilesystem.OperationRemove && err == nil && classifyFile(path) == "mark":

@@ -58,13 +58,13 @@ type overwrite struct {
 
 func isSpare(path string) bool { return filepath.Base(filepath.Dir(path)) == "spare" }
 
-func (m *machine) classifyReuseStep(operation memoryfilesystem.Operation, path string) event {
+func (s *simulation) classifyReuseStep(m *machine, operation memoryfilesystem.Operation, path string) event {
 	switch {
 	case isSpare(path):
 		return spareEvents[operation]
 	case m.overwrites[path] != nil:
 		return overwriteEvents[operation]
-	case operation == memoryfilesystem.OperationSyncDirectory && m.overwrites[m.newestSegments[path]] != nil:
+	case operation == memoryfilesystem.OperationSyncDirectory && m.overwrites[s.findUnnamedSegment(m, path)] != nil:
 		return eventOverwriteNamed
 	}
 	return ""

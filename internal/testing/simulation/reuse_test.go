@@ -41,7 +41,7 @@ func TestWritesAreObservedIfAReaderOpensAReusedSegmentFirst(t *testing.T) {
 	log := cluster.EpochID{Number: 1}
 	path := formatLogPath(directory, log) + "/0000000000000000-0000000000000001.log"
 	s := &simulation{Scheduler: scheduler.New(0), counters: map[string]int{}}
-	m := &machine{disks: memoryfilesystem.New(), directories: []string{directory}, overwrites: map[string]*overwrite{path: {}}, newestSegments: map[string]string{}}
+	m := &machine{disks: memoryfilesystem.New(), directories: []string{directory}, overwrites: map[string]*overwrite{path: {}}, unnamedSegments: map[uint64]string{}}
 	if err := errors.Join(m.disks.MakeDirectory(directory), m.disks.MakeDirectory(directory+"/logs"), m.disks.MakeDirectory(formatLogPath(directory, log)),
 		filesystem.WriteFileAtomically(m.disks, path, make([]byte, 2*batch.Alignment))); err != nil {
 		t.Fatal(err)

@@ -35,6 +35,9 @@ type coroutine struct {
 	timeout Timer
 }
 
+// CurrentTaskID identifies the task that calls it.
+func (s *Scheduler) CurrentTaskID() uint64 { return s.current.id }
+
 func (s *Scheduler) getCoroutine() *coroutine {
 	if last := len(s.idle) - 1; last >= 0 {
 		c := s.idle[last]
