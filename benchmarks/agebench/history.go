@@ -176,7 +176,7 @@ func (s *subject) changeEpoch(ctx context.Context, current *cluster.Projection) 
 	configuration.Reason = "the benchmark simulates the restart of a server"
 	configuration.Time = time.Now().UTC().Truncate(time.Millisecond)
 	next := cluster.NewProjection(configuration)
-	isCommitted, err := s.registry.Append(registry.ChainStream(next.Chain), registry.Entry{Number: next.Epoch, Value: next.Encoded()}, callTimeout)
+	isCommitted, err := s.registry.Append(registry.ChainStream(next.Chain), registry.NewProjectionEntry(current, next), callTimeout)
 	if err != nil || !isCommitted {
 		return nil, errors.Join(fmt.Errorf("epoch %d was not committed", next.Epoch), err)
 	}

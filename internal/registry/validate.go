@@ -11,7 +11,7 @@ import (
 // It accepts any value in a stream that this package does not define.
 func ValidateEntry(stream string, entry Entry) error {
 	expectedNumber := entry.Number
-	switch kind, name, _ := strings.Cut(stream, "-"); {
+	switch _, name, _ := strings.Cut(stream, "-"); {
 	case stream == MapStream:
 		clusterMap, err := cluster.DecodeMap(entry.Value)
 		if err != nil {
@@ -22,7 +22,7 @@ func ValidateEntry(stream string, entry Entry) error {
 		if _, err := cluster.DecodeRevocationList(name, entry.Value); err != nil {
 			return err
 		}
-	case kind == chainStreamKind:
+	case IsChainStream(stream):
 		projection, err := cluster.DecodeProjection(entry.Value)
 		if err != nil {
 			return err

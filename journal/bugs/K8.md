@@ -12,3 +12,7 @@ Partly fixed.
   confirm epoch 1 through the registry. They cannot tell that from a crash of B. No fix was attempted, and the simulation does not excuse it.
 - **Forked epochs:** See record-7.md.
 - **Restored files:** A node [no longer resumes from a copy](../registry-stamp.md), so only a snapshot of the devices still causes this. `TestRestoredNodesDoNotResume` fails without that.
+- **What the old epoch answers:** Only committed bytes. A one-member epoch seals provisionally, so a later receipt, the range after an earlier one, an unknown name and a listing are all
+  `unavailable` (`TestR16RevivedOneMemberEpochReportsNoAbsence`). In the second case the lost epoch is read-only, so there is no later write to hide.
+- **Options that were examined again:** Comparing the parent ([registry-parent](registry-parent.md)) does not help, since nobody appends. A server that remembers the registry's highest revision
+  does not either: C has seen none after the snapshot. A lease would make safety depend on a clock, and a snapshot of a machine restores that too. Only giving up the reads of a lone survivor would end it.

@@ -18,7 +18,6 @@ Open for snapshots of the devices; a node [no longer resumes from restored files
   - Hearing every server first would exclude that case. A complete fix also needs the rebuild's checks of absent disks, damaged projections and spares,
     and registry entries would no longer be write-once. That is not built.
 - **Added chains:** A new chain waits for an epoch of every older one, so it does not start beside a halted chain. Seed 14017926 at 2207d63 fails for that reason.
-- **A proposal in flight:** In one simulated run, a proposal of another epoch 2 committed just after a rollback, and the registry then took an epoch 3 whose parent was the lost epoch 2.
-  An append compares only the number, not the previous entry. The simulation reports that as a violation of R11. It was not examined further.
+- **A proposal in flight** could extend the other branch. That is [fixed](registry-parent.md).
 - **Remedy:** Checked once on real processes, with 3 registry nodes and a chain that was added during the halt. The [rebuild](../../docs/runbook.md#rebuild-the-registry)
   took 2.6 s. Both chains then took appends, all 20 earlier receipts were read, and `verify` found no damage. `TestRebuildRecoversFromAForkedHistory` covers one chain.

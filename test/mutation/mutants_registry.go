@@ -35,6 +35,15 @@ var _ = registerMutants([]mutant{
 	{"R16", "Epochs are not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
 		{"server/epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
 	}},
+	{"R16", "A proposal does not name its parent", nameScript("TestR16ProposalInFlightDoesNotFollowAnotherParent"), []edit{
+		{"server/manager/proposal.go", "p.base.History.Find(projection.Epoch-1)", "nil"},
+	}},
+	{"R16", "The registry does not compare the parent", testID{"internal/registry/etcdregistry", "TestProjectionFollowsOnlyItsParent"}, []edit{
+		{"registry/etcdregistry/registry.go", "newPrefixComparisons(parentKey, entry.ParentPrefix)...", "newPrefixComparisons(parentKey, entry.ParentPrefix)[:1]..."},
+	}},
+	{"R16", "A registry node with a damaged projection reports its latest epoch", testID{"test/registry", "TestNodeWithADamagedParentReportsNoOldEpoch"}, []edit{
+		{"registry/etcdregistry/registry.go", "CountOnly: !registry.IsChainStream(stream)", "CountOnly: true"},
+	}},
 	{"R16", "The map is not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
 		{"server/topology/tracker.go", "committed.Version < known.MapVersion()", "false && committed.Version < known.MapVersion()"},
 	}},

@@ -85,6 +85,27 @@ func TestDamagedNodeIsBypassedAndThenRejoins(t *testing.T) {
 	}
 }
 
+// The damaged node refuses the append that the other nodes apply.
+func TestNodeWithADamagedParentReportsNoOldEpoch(t *testing.T) {
+	t.Parallel()
+	g, stream, members := startNodeGroup(t, 3), registry.ChainStream(0), []cluster.Member{{Name: "a"}}
+	parent := cluster.NewProjection(cluster.Configuration{Epoch: 1, Members: members})
+	_, err := g.client.Append(stream, registry.NewProjectionEntry(nil, parent), callTimeout)
+	testutil.RequireNoError(t, err)
+	entry := registry.NewProjectionEntry(parent, cluster.NewProjection(cluster.Configuration{Epoch: 2, Parent: parent.ID(), Members: members}))
+	g.flipLastBit(0, string(entry.ParentPrefix))
+	if isStored, err := g.openClient(0, 1, 2).Append(stream, entry, callTimeout); err != nil || !isStored {
+		t.Fatalf("Append = %t, %v; expected true", isStored, err)
+	}
+	// Each client starts at a random node.
+	for range 30 {
+		if actual, err := g.openClient(0, 1, 2).LatestNumber(stream, callTimeout); err != nil || actual != 2 {
+			t.Fatalf("LatestNumber = %d, %v; expected 2", actual, err)
+		}
+	}
+	waitForLog(t, g.formatLogPath(0), "mode=join")
+}
+
 func TestNodesThatDisagreeWithoutAMajorityReportIt(t *testing.T) {
 	t.Parallel()
 	const serverName = "damaged-server"

@@ -71,3 +71,62 @@ func TestR16TwoLaggingServersStayHaltedAfterAFork(t *testing.T) {
 		expectEqual(s, "a second branch takes writes", s.readLatestProjection().IsWritable(), false)
 	})
 }
+
+// rollBackDuringProposal lets the registry return to epoch 1 just before the compare-and-swap of epoch 3. It returns after that.
+func (s *script) rollBackDuringProposal(afterRollback func()) {
+	s.c.kill()
+	s.waitForMembers(s.a, s.b)
+	s.registry.beforeAppend = func(registry.Entry) {
+		s.rollBackRegistry()
+		afterRollback()
+	}
+	s.c.start()
+	s.waitUntil("a server has proposed epoch 3", func() bool { return s.registry.beforeAppend == nil })
+}
+
+func TestR16ProposalInFlightLeavesNoGapAfterARollback(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.rollBackDuringProposal(func() {})
+		s.waitForMembers(s.a, s.b, s.c)
+		s.sendRead(s.appendBlob("after the rollback")).expectData("after the rollback")
+	})
+}
+
+func TestR16ProposalInFlightDoesNotFollowAnotherParent(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		var fork *cluster.Projection
+		s.rollBackDuringProposal(func() { fork = s.commitProjection(s.configureSuccessor()) })
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch of the registry", s.readLatestProjection().ID(), fork.ID())
+		s.expectHalted(s.a)
+	})
+}
+
+// The rollback lets c serve in its old epoch, which breaks P4. It must still hide no later write.
+func TestR16RevivedOneMemberEpochReportsNoAbsence(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.sleep(settleDuration)
+		s.a.kill()
+		s.b.kill()
+		revived := s.waitForMembers(s.c).ID()
+		s.isolate(s.c)
+		s.a.start()
+		s.b.start()
+		s.waitForMembers(s.a, s.b)
+		later := s.appendBlob("later")
+		s.a.kill()
+		s.b.kill()
+		stream := registry.ChainStream(0)
+		s.registry.streams[stream] = s.registry.streams[stream][:revived.Number]
+		s.c.isRegistryUnreachable = false
+		s.sendRead(first).expectData("first")
+		s.sendRead(locateNext(first, "next")).expectError(protocol.Unavailable)
+		s.sendRead(later).expectError(protocol.Unavailable)
+		s.sendObjectRead("later object").expectError(protocol.Unavailable)
+		s.sendListing().expectError(protocol.Unavailable)
+	})
+}

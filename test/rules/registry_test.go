@@ -23,16 +23,20 @@ type memoryRegistry struct {
 	appendResponseDelay time.Duration
 }
 
-func (r *memoryRegistry) findLatestNumber(stream string) uint64 {
+func (r *memoryRegistry) findLatestEntry(stream string) registry.Entry {
 	entries := r.streams[stream]
 	if len(entries) == 0 {
-		return 0
+		return registry.Entry{}
 	}
-	return entries[len(entries)-1].Number
+	return entries[len(entries)-1]
+}
+
+func (r *memoryRegistry) findLatestNumber(stream string) uint64 {
+	return r.findLatestEntry(stream).Number
 }
 
 func (r *memoryRegistry) appendEntry(stream string, entry registry.Entry) (isStored bool) {
-	isStored = entry.Number > r.findLatestNumber(stream)
+	isStored = entry.CanFollow(r.findLatestEntry(stream))
 	if isStored {
 		r.streams[stream] = append(r.streams[stream], entry)
 	}

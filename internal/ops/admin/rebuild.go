@@ -446,13 +446,15 @@ func restoreChain(ctx context.Context, rebuild Rebuild, chainID uint32, history 
 	// Each projection contains its parent's checksum, so the last common entry
 	// stands for all earlier ones.
 	first := max(min(int(storedCount), len(history)), 1) - 1
+	var parent *cluster.Projection
 	for _, projection := range history[first:] {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := appendEntry(rebuild, stream, registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}); err != nil {
+		if err := appendEntry(rebuild, stream, registry.NewProjectionEntry(parent, projection)); err != nil {
 			return err
 		}
+		parent = projection
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ package etcdregistry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -124,7 +125,8 @@ func (c *Client) fetchLatestNumber(ctx context.Context, conn *grpc.ClientConn, s
 		start, end := c.formatEntryRange(stream, expected)
 		response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{
 			newRangeOperation(&etcdserverpb.RangeRequest{Key: c.formatLatestKey(stream)}),
-			newRangeOperation(&etcdserverpb.RangeRequest{Key: start, CountOnly: true}),
+			// A node with a damaged projection may have refused its successor, which the other nodes have stored.
+			newRangeOperation(&etcdserverpb.RangeRequest{Key: start, CountOnly: !registry.IsChainStream(stream)}),
 			newRangeOperation(&etcdserverpb.RangeRequest{Key: start, RangeEnd: end, CountOnly: true}),
 		}})
 		if err != nil {
@@ -147,7 +149,7 @@ func (c *Client) fetchLatestNumber(ctx context.Context, conn *grpc.ClientConn, s
 				return latest, newLatestNumberError(latest.number)
 			}
 		}
-		return latest, c.checkOrigin(response.Header, len(pairs) == 0)
+		return latest, cmp.Or(c.checkPairs(response.Header, response.Responses[1].GetResponseRange().GetKvs(), nil), c.checkOrigin(response.Header, len(pairs) == 0))
 	}
 }
 
@@ -191,6 +193,11 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 			newRangeOperation(&etcdserverpb.RangeRequest{Key: mapKey}),
 		},
 	}
+	if len(entry.ParentPrefix) > 0 {
+		parentKey, _ := c.formatEntryRange(stream, entry.Number-1)
+		request.Compare = append(request.Compare, newPrefixComparisons(parentKey, entry.ParentPrefix)...)
+		request.Failure = append(request.Failure, newRangeOperation(&etcdserverpb.RangeRequest{Key: parentKey}))
+	}
 	// Once the registry has a map, a node without one belongs to another registry, and must not commit.
 	requiresMap := loadNumber(&c.latestNumbers, registry.MapStream) > 0
 	if requiresMap {
@@ -208,10 +215,15 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 	response, attemptCount, err := callHedged(c, timeout,
 		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.TxnResponse, error) {
 			response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, request)
-			if err == nil && requiresMap && !response.Succeeded && response.Responses[1].GetResponseRange().GetCount() == 0 {
+			switch {
+			case err != nil || response.Succeeded:
+				return response, err
+			case requiresMap && response.Responses[1].GetResponseRange().GetCount() == 0:
 				return nil, errNoClusterData
+			case len(entry.ParentPrefix) > 0 && response.Responses[0].GetResponseRange().GetCount() == 0:
+				return response, c.checkPairs(response.Header, response.Responses[2].GetResponseRange().GetKvs(), nil)
 			}
-			return response, err
+			return response, nil
 		})
 	if err != nil {
 		return false, fmt.Errorf("append number %d to registry stream %s: %w", entry.Number, stream, err)
@@ -278,6 +290,17 @@ func parseNumber(stream, text string) (uint64, error) {
 		return 0, fmt.Errorf("registry stream %s has an invalid number: %w", stream, err)
 	}
 	return number, nil
+}
+
+// newPrefixComparisons hold if key exists, and its value is longer than prefix and starts with it.
+func newPrefixComparisons(key, prefix []byte) []*etcdserverpb.Compare {
+	compareValue := func(result etcdserverpb.Compare_CompareResult, bound []byte) *etcdserverpb.Compare {
+		return &etcdserverpb.Compare{Key: key, Target: etcdserverpb.Compare_VALUE, Result: result, TargetUnion: &etcdserverpb.Compare_Value{Value: bound}}
+	}
+	return []*etcdserverpb.Compare{
+		compareValue(etcdserverpb.Compare_GREATER, prefix),
+		compareValue(etcdserverpb.Compare_LESS, []byte(clientv3.GetPrefixRangeEnd(string(prefix)))),
+	}
 }
 
 func newRangeOperation(request *etcdserverpb.RangeRequest) *etcdserverpb.RequestOp {

@@ -109,6 +109,26 @@ func TestStreamsAreOrderedAndWriteOnce(t *testing.T) {
 	}
 }
 
+func TestProjectionFollowsOnlyItsParent(t *testing.T) {
+	t.Parallel()
+	client, stream := openClient(t, "a", startNode(t)), registry.ChainStream(0)
+	newChild := func(parent *cluster.Projection, reason string) *cluster.Projection {
+		return cluster.NewProjection(cluster.Configuration{Epoch: parent.ID().Number + 1, Parent: parent.ID(), Members: []cluster.Member{{Name: "a"}}, Reason: reason})
+	}
+	first := newChild(nil, "")
+	second := newChild(first, "")
+	checkAppend(t, client, stream, registry.NewProjectionEntry(nil, first), true)
+	checkAppend(t, client, stream, registry.NewProjectionEntry(second, newChild(second, "")), false)
+	checkAppend(t, client, stream, registry.NewProjectionEntry(first, second), true)
+	// The checksums of these parents lie on both sides of the stored one.
+	for index := range 32 {
+		fork := newChild(first, fmt.Sprint("fork ", index))
+		checkAppend(t, client, stream, registry.NewProjectionEntry(fork, newChild(fork, "")), false)
+	}
+	checkLatestNumber(t, client, stream, 2)
+	checkAppend(t, client, stream, registry.NewProjectionEntry(second, newChild(second, "")), true)
+}
+
 func TestExactlyOneRacingAppendWins(t *testing.T) {
 	t.Parallel()
 	client := openClient(t, "a", startNode(t))

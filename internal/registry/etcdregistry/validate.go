@@ -41,17 +41,22 @@ func (c *Client) checkOrigin(header *etcdserverpb.ResponseHeader, isEmpty bool) 
 	return &unconfirmedError{errNoClusterData, confirmationGroup{header.GetClusterId(), (len(c.endpoints) + 1) / 2}}
 }
 
-// checkEntries fails a node that returns a damaged entry: etcd does not checksum its database.
+// checkEntries applies checkPairs and checkOrigin to a page.
+func (c *Client) checkEntries(response *etcdserverpb.RangeResponse, damage error) error {
+	return cmp.Or(c.checkPairs(response.Header, response.Kvs, damage), c.checkOrigin(response.Header, len(response.Kvs) == 0))
+}
+
+// checkPairs fails a node that returns a damaged entry: etcd does not checksum its database.
 // If every node does so, the caller gets the entry, and its decoder reports the cause.
 // damage is nil, or what the caller has already found.
-func (c *Client) checkEntries(response *etcdserverpb.RangeResponse, damage error) error {
-	for _, pair := range response.Kvs {
+func (c *Client) checkPairs(header *etcdserverpb.ResponseHeader, pairs []*mvccpb.KeyValue, damage error) error {
+	for _, pair := range pairs {
 		damage = cmp.Or(damage, ValidatePair(pair))
 	}
 	if damage != nil {
-		return &unconfirmedError{damage, confirmationGroup{response.Header.GetClusterId(), len(c.endpoints)}}
+		return &unconfirmedError{damage, confirmationGroup{header.GetClusterId(), len(c.endpoints)}}
 	}
-	return c.checkOrigin(response.Header, len(response.Kvs) == 0)
+	return nil
 }
 
 // checkLastEntry fails if page, the answer to request, reaches the end of stream without the entry

@@ -180,7 +180,7 @@ func (t *Tracker) restoreRegistry(stream string, history *cluster.History) error
 		return err
 	}
 	for _, projection := range history.Page(latest.ID().Number+1, protocol.MaxHistoryPage) {
-		isStored, err := t.Registry.Append(stream, registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, topology.RegistryTimeout)
+		isStored, err := t.Registry.Append(stream, registry.NewProjectionEntry(history.Find(projection.Epoch-1), projection), topology.RegistryTimeout)
 		if err != nil || !isStored {
 			return err
 		}

@@ -135,7 +135,7 @@ func (p *proposal) recordRegistryFailure() {
 }
 
 func (p *proposal) appendProjection(projection *cluster.Projection, timeout time.Duration) (isStored bool, err error) {
-	return p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, timeout)
+	return p.Registry.Append(registry.ChainStream(p.chain.ID), registry.NewProjectionEntry(p.base.History.Find(projection.Epoch-1), projection), timeout)
 }
 
 // checkRegistryWrite keeps the epoch unsealed while the registry answers reads but refuses writes,

@@ -51,11 +51,15 @@ func newRegistryStore(s *simulation, clusterMap *cluster.Map) *registryStore {
 	}
 }
 
-func (r *registryStore) findLatestNumber(stream string) uint64 {
+func (r *registryStore) findLatestEntry(stream string) registry.Entry {
 	if entries := r.streams[stream]; len(entries) > 0 {
-		return entries[len(entries)-1].Number
+		return entries[len(entries)-1]
 	}
-	return 0
+	return registry.Entry{}
+}
+
+func (r *registryStore) findLatestNumber(stream string) uint64 {
+	return r.findLatestEntry(stream).Number
 }
 
 // findLatestProjection returns the last committed projection of chain, or nil.
@@ -89,9 +93,13 @@ func (r *registryStore) findSealAt(projection *cluster.Projection, log cluster.E
 }
 
 func (r *registryStore) appendEntry(proposer *machine, stream string, entry registry.Entry) bool {
-	if entry.Number <= r.findLatestNumber(stream) {
+	latest := r.findLatestEntry(stream)
+	if !entry.CanFollow(latest) {
 		r.simulation.counters["registry: compare-and-swap lost"]++
 		return false
+	}
+	if registry.IsChainStream(stream) && entry.Number != latest.Number+1 {
+		r.simulation.failf("R11: %s appended entry %d to stream %s, which ended with entry %d", proposer.name, entry.Number, stream, latest.Number)
 	}
 	r.streams[stream] = append(r.streams[stream], entry)
 	commit := r.commitProjection
