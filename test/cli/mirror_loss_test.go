@@ -5,8 +5,12 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -49,14 +53,7 @@ func TestMirrorGetsTheIntactBlocksOfALostRange(t *testing.T) {
 	s.newCommand("admin", "declare-lost", "range", "0").requireFailure("unavailable", "the mirror may have")
 	s.startAgent()
 	s.requireUnmirrored("is not mirrored yet", "mirror", "wait", "--wait", "2s")
-	testutil.WaitUntil(s, "the range is declared lost", func() error {
-		s.newCommand("verify").waitForExit()
-		declaration := s.newCommand("admin", "declare-lost", "range", "0")
-		if declaration.waitForExit() != 0 {
-			return errors.New(declaration.stderr.String())
-		}
-		return nil
-	})
+	s.declareLostRange()
 	s.run("mirror", "wait")
 	// The damage is in the second of four blocks.
 	const blockBytes = 64 << 10
@@ -65,4 +62,76 @@ func TestMirrorGetsTheIntactBlocksOfALostRange(t *testing.T) {
 	s.blobs[first], s.blobs[rest] = content[:blockBytes], content[2*blockBytes:]
 	s.checkBlobs()
 	s.newReadCommand(receipt).requireFailure("unavailable")
+}
+
+// destroyPackEnds waits until each server has replaced its first segment by a pack, and zeroes that pack's last index.
+func (s *mirrorShell) destroyPackEnds() {
+	s.Helper()
+	for _, node := range s.cluster.Nodes() {
+		if len(node.ArchiveDirectories) == 0 {
+			continue
+		}
+		var packs []string
+		testutil.WaitUntilTrue(s, node.Name+" has only the pack", func() bool {
+			const pattern = "/logs/*/0000000000000000-*"
+			packs, _ = filepath.Glob(node.ArchiveDirectories[0] + pattern + ".pack") // The patterns are valid.
+			segments, _ := filepath.Glob(node.DataDirectories[0] + pattern)
+			return len(packs) == 1 && len(segments) == 0
+		})
+		testutil.RequireNoError(s, s.cluster.Kill(node.Name))
+		content, err := os.ReadFile(packs[0])
+		testutil.RequireNoError(s, err)
+		clear(content[len(content)-4*pack.BlockBytes:])
+		testutil.RequireNoError(s, os.WriteFile(packs[0], content, 0o600))
+	}
+}
+
+func TestOnlyTheFlagAcceptsAMirrorThatMayLackReadableBlobs(t *testing.T) {
+	t.Parallel()
+	s := startMirroredCluster(t, 1)
+	s.cluster.KillMirror()
+	s.appendBlob("the last run of the pack", "lab/spectrometer")
+	for index := range 3 {
+		s.appendBlob(generateContent(byte(index), 7<<20), "lab/camera")
+	}
+	s.destroyPackEnds()
+	for _, node := range s.cluster.Nodes() {
+		if !s.cluster.IsRunning(node.Name) {
+			testutil.RequireNoError(t, s.cluster.Restart(node.Name))
+		}
+	}
+	s.startAgent()
+	s.declareLostRange("--waive-proof")
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(s.directory, "run"), 0o700))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(s.directory, "run", "image"), []byte("pixels"), 0o600))
+	s.run("put", "-r", "run", "lab/run")
+	content := generateContent(3, 1000)
+	s.blobs[s.appendBlob(content, "lab/camera")] = content
+
+	for _, arguments := range [][]string{{"mirror", "wait"}, {"compare", "run", "lab/run", "--mirrored"}} {
+		s.newCommand(arguments...).requireFailure("data lost", "--allow-incomplete-mirror")
+		allowed := s.newCommand(append(arguments, "--allow-incomplete-mirror")...)
+		if code := allowed.waitForExit(); code != 0 || !strings.HasPrefix(allowed.stderr.String(), "warning:") {
+			t.Errorf("%q with the flag: exit code = %d, stderr = %q; expected 0 and a warning", arguments, code, &allowed.stderr)
+		}
+	}
+	s.checkBlobs()
+	checkEqual(t, "uploads of the pack that every server has damaged", len(s.listObjects("incomplete/")), 1)
+	// The flag accepts only that range.
+	s.cluster.KillMirror()
+	s.appendBlob("unmirrored", "lab/camera")
+	s.requireUnmirrored("is not mirrored yet", "mirror", "wait", "--allow-incomplete-mirror", "--wait", "2s")
+}
+
+// declareLostRange repeats verify and the declaration until that succeeds.
+func (s *mirrorShell) declareLostRange(flags ...string) {
+	s.Helper()
+	testutil.WaitUntil(s, "the range is declared lost", func() error {
+		s.newCommand("verify").waitForExit()
+		declaration := s.newCommand(append([]string{"admin", "declare-lost", "range", "0"}, flags...)...)
+		if declaration.waitForExit() != 0 {
+			return errors.New(declaration.stderr.String())
+		}
+		return nil
+	})
 }

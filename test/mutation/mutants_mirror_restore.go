@@ -13,6 +13,9 @@ var (
 
 // Mutants of repair and restore from the off-site mirror.
 var _ = registerMutants([]mutant{
+	{"R21", "A pack that every server has damaged is uploaded after each read", testID{"test/cli", "TestOnlyTheFlagAcceptsAMirrorThatMayLackReadableBlobs"}, []edit{
+		{"mirror/logreader/pack.go", "opened.damage != nil || !entry.isIncomplete", "true"},
+	}},
 	{"R20", "A lost range counts as mirrored without its intact records", mirrorSalvageTest, []edit{
 		{"mirror/agent/salvage.go", "isStored && len(list.Entries) > 0 {", "false {"},
 	}},

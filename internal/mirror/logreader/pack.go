@@ -90,7 +90,7 @@ func (r *Reader) takePack(entry repository.Entry) (*openPack, error) {
 	r.mutex.Unlock()
 	reader, _, err := r.Repository.OpenPack(r.Context, entry)
 	if errors.Is(err, protocol.ChecksumMismatch) {
-		r.recordDamage(entry.Key, objectDamage{isUnreadable: true}, err)
+		r.recordDamage(entry.Key, objectDamage{isUnreadable: true, isInStore: true}, err)
 	}
 	opened := &openPack{key: entry.Key, file: reader.File}
 	opened.reader = pack.Reader{ID: reader.ID, File: opened}
@@ -98,8 +98,8 @@ func (r *Reader) takePack(entry repository.Entry) (*openPack, error) {
 }
 
 // usePack calls read, and returns the batches that depend on the damage which that has met.
-func (r *Reader) usePack(entry repository.Entry, read func(*openPack) error) (affected rangeset.Set, err error) {
-	opened, err := r.takePack(entry)
+func (r *Reader) usePack(entry object, read func(*openPack) error) (affected rangeset.Set, err error) {
+	opened, err := r.takePack(entry.Entry)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,8 @@ func (r *Reader) usePack(entry repository.Entry, read func(*openPack) error) (af
 		affected, err = opened.listAffectedBatches()
 	}
 	if len(affected) > 0 {
-		r.recordDamage(entry.Key, objectDamage{batches: affected}, cmp.Or(opened.damage, err))
+		// Authentic bytes of an incomplete pack are those of the servers, so another upload would be no better.
+		r.recordDamage(entry.Key, objectDamage{batches: affected, isInStore: opened.damage != nil || !entry.isIncomplete}, cmp.Or(opened.damage, err))
 	}
 	if err == nil && opened.damage == nil {
 		r.mutex.Lock()
@@ -133,7 +134,7 @@ func (r *Reader) ReadPack(log Log, packRange, blocks rangeset.Range) (*buffer.Bu
 		if listed.Kind != layout.KindPack || listed.Range != packRange || len(unread) == 0 {
 			continue
 		}
-		_, err = r.usePack(listed.Entry, func(opened *openPack) error {
+		_, err = r.usePack(listed, func(opened *openPack) error {
 			for _, part := range slices.Clone(unread) {
 				destination := data.Bytes[part.Start-blocks.Start : part.End-blocks.Start]
 				if err := opened.reader.ReadBlocks(destination, part.Start); err != nil {

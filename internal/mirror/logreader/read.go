@@ -55,7 +55,7 @@ func (r *Reader) readObjects(objects []object, bounds rangeset.Range, destinatio
 	objects = slices.DeleteFunc(slices.Clone(objects), func(candidate object) bool { return !candidate.usable.Overlaps(bounds) })
 	readParts := func(source object, offered rangeset.Set, acceptsDamage bool) error {
 		for _, part := range supplied.Gaps(bounds).Intersect(offered) {
-			damaged, err := r.readObject(source.Entry, destination[part.Start-bounds.Start:part.End-bounds.Start], part.Start)
+			damaged, err := r.readObject(source, destination[part.Start-bounds.Start:part.End-bounds.Start], part.Start)
 			switch {
 			case errors.Is(err, protocol.NotFound):
 				missingErr = err
@@ -89,7 +89,7 @@ func (r *Reader) readObjects(objects []object, bounds rangeset.Range, destinatio
 
 // readObject fills destination with the log bytes at offset. It returns the batches of a pack that depend on damage which
 // this read has met. If it fails with ChecksumMismatch, the object supplies nothing.
-func (r *Reader) readObject(entry repository.Entry, destination []byte, offset uint64) (damaged rangeset.Set, err error) {
+func (r *Reader) readObject(entry object, destination []byte, offset uint64) (damaged rangeset.Set, err error) {
 	if entry.Kind == layout.KindPack {
 		return r.usePack(entry, func(opened *openPack) error { return opened.readLog(destination, offset) })
 	}
@@ -110,7 +110,7 @@ func (r *Reader) loadChunk(key layout.Key) ([]byte, error) {
 	}
 	data, err := r.Repository.ReadLogBytes(r.Context, key)
 	if errors.Is(err, protocol.ChecksumMismatch) {
-		r.recordDamage(key, objectDamage{isUnreadable: true}, err)
+		r.recordDamage(key, objectDamage{isUnreadable: true, isInStore: true}, err)
 	}
 	if err == nil {
 		cached.data = data

@@ -39,7 +39,7 @@ type Config struct {
 	Context    context.Context
 	Runtime    platform.Runtime
 	Repository *repository.Repository
-	// ReportDamage receives each object once that has failed a read. It must not block.
+	// ReportDamage receives each object once that the store has damaged. It must not block.
 	ReportDamage func(key layout.Key, err error)
 }
 
@@ -62,6 +62,8 @@ type objectDamage struct {
 	// batches depend on damaged bytes. If isUnreadable, the object supplies nothing at all.
 	batches      rangeset.Set
 	isUnreadable bool
+	// isInStore is false if the object may have been uploaded with that damage.
+	isInStore bool
 }
 
 // listing has the objects of one log. lock is held while they are listed, and the reader's mutex guards the other fields.
@@ -79,6 +81,8 @@ type object struct {
 	// usable is the part of Range that the generation includes. held is the part of that without known damage.
 	usable rangeset.Range
 	held   rangeset.Set
+	// isIncomplete marks a pack that was uploaded with blocks that no server had.
+	isIncomplete bool
 }
 
 // New returns a reader that has listed nothing yet.
@@ -145,7 +149,7 @@ func (r *Reader) applyDamage(listed []object) (objects []object) {
 // listStore lists the chunks first, because one is deleted only after its pack has a record.
 // A pack that has failed a read stays, since each read verifies and most of it may be intact.
 func (r *Reader) listStore(log Log) (objects []object, err error) {
-	affected := map[layout.Key]rangeset.Set{}
+	affected, isIncomplete := map[layout.Key]rangeset.Set{}, map[layout.Key]bool{}
 	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindVerified, layout.KindIncomplete, layout.KindPack, layout.KindSalvaged} {
 		entries, err := r.Repository.ListAll(r.Context, kind.LogPrefix(log.Chain, log.ID))
 		if err != nil {
@@ -161,14 +165,14 @@ func (r *Reader) listStore(log Log) (objects []object, err error) {
 			case kind == layout.KindIncomplete:
 				var record layout.PackRecord
 				if err := r.Repository.ReadJSON(r.Context, entry.Key, &record); err == nil {
-					affected[entry.LocatePack()] = record.AffectedBatches
+					affected[entry.LocatePack()], isIncomplete[entry.LocatePack()] = record.AffectedBatches, true
 				} else if !repository.IsObjectFailure(err) {
 					return nil, err
 				}
 			case kind == layout.KindSalvaged:
-				objects = append(objects, object{entry, usable, nil})
+				objects = append(objects, object{Entry: entry, usable: usable})
 			case kind == layout.KindChunk || hasRecord:
-				objects = append(objects, object{entry, usable, damaged.Gaps(usable)})
+				objects = append(objects, object{entry, usable, damaged.Gaps(usable), isIncomplete[entry.Key]})
 			}
 		}
 	}
@@ -178,10 +182,10 @@ func (r *Reader) listStore(log Log) (objects []object, err error) {
 // recordDamage adds damage to what is known of the object key.
 func (r *Reader) recordDamage(key layout.Key, damage objectDamage, cause error) {
 	r.mutex.Lock()
-	known, isKnown := r.damage[key]
-	r.damage[key] = objectDamage{known.batches.Union(damage.batches), known.isUnreadable || damage.isUnreadable}
+	known := r.damage[key]
+	r.damage[key] = objectDamage{known.batches.Union(damage.batches), known.isUnreadable || damage.isUnreadable, known.isInStore || damage.isInStore}
 	r.mutex.Unlock()
-	if !isKnown {
+	if damage.isInStore && !known.isInStore {
 		r.ReportDamage(key, cause)
 	}
 }
