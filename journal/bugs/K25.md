@@ -38,7 +38,9 @@ The figures are from a shared machine, at a quarter of the scale: disks of 50 MB
 
 **Cost.** With such a log disk, the last window has one copy less until a peer has packed it, and it is then copied. That added 9 s with packs of 1 GiB.
 
-**Test.** `TestP5RepairLeavesASmallLogDiskToAppends`, `TestRepairWithSpareLogSpaceWaitsForNoPack`, `TestRepairOntoASmallLogDiskEndsIfNoPeerCanPack`.
+**Test.** `TestP5RepairLeavesASmallLogDiskToAppends`, `TestRepairWithSpareLogSpaceWaitsForNoPack`, `TestRepairOntoASmallLogDiskEndsIfNoPeerCanPack`. They check the mechanism.
+The script load_repair_with_small_log_disk checks the latency, among the slow known bugs. A script in virtual time could not replace it: with packs of 1 MiB, syncs of 1 to 4 s
+and an append every 50 to 300 ms, no append took over 0.31 s, with the fix or without.
 
 **A hard log disk is [K12](K12.md).** Repair now writes at most a segment's or an eighth of a pack's bytes to it, but appends are still late. They were offered 105 MB/s in blobs of 1 MiB, in single runs on a shared machine:
 

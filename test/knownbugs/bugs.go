@@ -70,3 +70,8 @@ var openBugs = []bug{
 
 	// Tokens
 }
+
+// fixedBugs keep their scripts, which must exit with 0, because no faster test shows their effect.
+var fixedBugs = []bug{
+	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
+}

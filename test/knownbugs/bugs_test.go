@@ -60,12 +60,12 @@ func TestEveryBugHasEitherScriptOrReason(t *testing.T) {
 	}
 }
 
-func TestEveryScriptBelongsToAnOpenBug(t *testing.T) {
+func TestEveryScriptBelongsToABug(t *testing.T) {
 	paths, err := filepath.Glob("scripts/*.py")
 	testutil.RequireNoError(t, err)
 	for _, path := range paths {
-		if !slices.ContainsFunc(openBugs, func(bug bug) bool { return bug.scriptPath() == path }) {
-			t.Errorf("%s has no row in openBugs", path)
+		if !slices.ContainsFunc(slices.Concat(openBugs, fixedBugs), func(bug bug) bool { return bug.scriptPath() == path }) {
+			t.Errorf("%s has no row in openBugs or fixedBugs", path)
 		}
 	}
 }

@@ -129,7 +129,21 @@ func buildRelease(root, commit, binary string) error {
 	return nil
 }
 
-func TestOpenBugsStillShow(t *testing.T) {
+func TestOpenBugsStillShow(t *testing.T) { runScripts(t, openBugs, sandbox.expectBug) }
+
+func TestFixedBugsDoNotShow(t *testing.T) {
+	runScripts(t, fixedBugs, func(s sandbox, t *testing.T, bug bug) {
+		switch isShown, err := s.showBug(t, bug); {
+		case isShown:
+			t.Errorf("%s shows %s again", bug.script, bug.id)
+		case err != nil:
+			t.Skipf("the setup of %s failed: %v", bug.script, err)
+		}
+	})
+}
+
+// runScripts calls check for each of bugs whose script can run here.
+func runScripts(t *testing.T, bugs []bug, check func(sandbox, *testing.T, bug)) {
 	root, err := filepath.Abs("../..")
 	testutil.RequireNoError(t, err)
 	sandbox := sandbox{environment: []string{
@@ -145,7 +159,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 		releaseBuilders[commit] = sync.OnceValue(func() error { return buildRelease(root, commit, binary) })
 		sandbox.environment = append(sandbox.environment, "CHAINSTORE_"+strings.ToUpper(commit)+"="+binary)
 	}
-	for _, bug := range openBugs {
+	for _, bug := range bugs {
 		t.Run(bug.id, func(t *testing.T) {
 			if bug.script == "" {
 				t.Skip("no reproduction: " + bug.unreproduced)
@@ -166,7 +180,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 					testutil.RequireNoError(t, build())
 				}
 			}
-			sandbox.expectBug(t, bug)
+			check(sandbox, t, bug)
 		})
 	}
 }
