@@ -48,8 +48,8 @@ type script struct {
 	serverLog    bytes.Buffer
 }
 
-// runScript runs steps once per seed, each time on a new chain that serves in epoch 1.
-func runScript(t *testing.T, steps func(s *script)) { runScriptWithSeeds(t, 0, seedCount, steps) }
+// runScript runs steps with seedCount seeds for each log format, each time on a new chain that serves in epoch 1.
+func runScript(t *testing.T, steps func(s *script)) { runScriptWithSeeds(t, 0, 2*seedCount, steps) }
 
 // runScriptWithSeeds gives the logs of even seeds persist marks, and those of odd ones commit records.
 func runScriptWithSeeds(t *testing.T, firstSeed, count uint64, steps func(s *script)) {

@@ -16,38 +16,42 @@ const (
 	largeBlobBytes         = 4 << 20
 	// A medium blob commits within the timeout of a commit, and two do not.
 	mediumBlobBytes = 1536 << 10
-	// arrivalDelay lets both medium blobs reach the head before its link is slow, so that one batch waits for the other.
-	arrivalDelay = 50 * time.Millisecond
 )
 
 // startSlowAppend sends a large append, and limits the links of machines once that has reached the head.
 func (s *script) startSlowAppend(machines ...*machine) (large write, pending *call) {
 	s.Helper()
-	s.limitLinksAtNextBatch(0, machines...)
+	s.runAtNextBatch(func() { limitLinks(machines...) })
 	large = s.newAppend(strings.Repeat("L", largeBlobBytes))
 	return large, s.sendWrite(large).expectPending()
 }
 
 // startTwoSlowAppends is startSlowAppend for two medium blobs.
-func (s *script) startTwoSlowAppends(minDelay time.Duration, machines ...*machine) (calls []*call) {
-	s.limitLinksAtNextBatch(minDelay, machines...)
+func (s *script) startTwoSlowAppends(limitLink func(*script, *machine), member *machine) (calls []*call) {
+	s.runAtNextBatch(func() { limitLink(s, member) })
 	for range 2 {
 		calls = append(calls, s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes))))
 	}
 	return calls
 }
 
-// limitLinksAtNextBatch also holds that batch until minDelay from now.
-func (s *script) limitLinksAtNextBatch(minDelay time.Duration, machines ...*machine) {
-	arrivalTime := s.scheduler.Elapsed() + minDelay
+func (s *script) runAtNextBatch(action func()) {
 	s.findHead().filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
 		if frameType == protocol.TypeBatch || frameType == protocol.TypePiece {
-			if delay := arrivalTime - s.scheduler.Elapsed(); delay > 0 {
-				s.sleep(delay)
-			}
-			limitLinks(machines...)
+			action()
 		}
 		return true
+	}
+}
+
+func (*script) limitWholeLink(member *machine) { limitLinks(member) }
+
+// limitReplication lets requests reach the head at full speed, so that one batch waits for the other.
+func (s *script) limitReplication(member *machine) {
+	if member == s.findHead() {
+		member.host.EgressBytesPerSecond = slowLinkBytesPerSecond
+	} else {
+		limitLinks(member)
 	}
 }
 
@@ -77,7 +81,7 @@ func TestP5TailThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		start := s.scheduler.Elapsed()
-		s.startTwoSlowAppends(0, s.c)
+		s.startTwoSlowAppends((*script).limitWholeLink, s.c)
 		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b).Epoch, 2)
 		s.appendBlob("small")
 		if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
@@ -111,7 +115,7 @@ func (s *script) expectRemoval(member *machine) {
 func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	t.Parallel()
 	runPerRole(t, runScriptWithoutMarks, func(s *script, member *machine) {
-		s.startTwoSlowAppends(arrivalDelay, member)
+		s.startTwoSlowAppends((*script).limitReplication, member)
 		s.expectRemoval(member)
 	})
 }
@@ -119,19 +123,21 @@ func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 // With marks no receipt waits for the next batch, so a member may stay if each batch commits in time.
 func TestP5TwoBatchesWithMarksOnASlowLinkStopNoAppend(t *testing.T) {
 	t.Parallel()
-	checkAppendsBesideTwoSlowBatches(t, runScriptWithMarks, arrivalDelay)
+	checkAppendsBesideTwoSlowBatches(t, runScriptWithMarks, (*script).limitReplication)
 }
 
 // The second blob may reach a slow head only after the first has committed, and the head may then stay.
 func TestP5LinkThatSlowsBetweenTwoRequestsStopsNoAppend(t *testing.T) {
 	t.Parallel()
-	t.Run("with marks", func(t *testing.T) { checkAppendsBesideTwoSlowBatches(t, runScriptWithMarks, 0) })
-	t.Run("without marks", func(t *testing.T) { checkAppendsBesideTwoSlowBatches(t, runScriptWithoutMarks, 0) })
+	t.Run("with marks", func(t *testing.T) { checkAppendsBesideTwoSlowBatches(t, runScriptWithMarks, (*script).limitWholeLink) })
+	t.Run("without marks", func(t *testing.T) {
+		checkAppendsBesideTwoSlowBatches(t, runScriptWithoutMarks, (*script).limitWholeLink)
+	})
 }
 
-func checkAppendsBesideTwoSlowBatches(t *testing.T, run func(*testing.T, func(*script)), minDelay time.Duration) {
+func checkAppendsBesideTwoSlowBatches(t *testing.T, run func(*testing.T, func(*script)), limitLink func(*script, *machine)) {
 	runPerRole(t, run, func(s *script, member *machine) {
-		calls := s.startTwoSlowAppends(minDelay, member)
+		calls := s.startTwoSlowAppends(limitLink, member)
 		for lastReceiptTime, isDone := s.scheduler.Elapsed(), false; !isDone; {
 			s.sleep(settleDuration)
 			areAnswered := calls[0].pending.IsDone() && calls[1].pending.IsDone()
