@@ -137,6 +137,31 @@ func TestR27ChainLosesEpochsThatOnlyTheRegistryHas(t *testing.T) {
 	})
 }
 
+func TestR26UploadAfterTheDeclarationOfItsRangeIsCopied(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		s.mirrorEverything()
+		atDisaster := maps.Clone(s.store.Objects)
+		late := s.appendBlob("late blob")
+		s.sendObjectWrite("late", "late object").expectReceipt()
+		s.restartAll()
+		s.waitForFinalSeals()
+		s.mirrorEverything()
+		uploaded := s.store.Objects
+		s.store.Objects = atDisaster
+		s.restoreChain()
+		s.startAgent()
+		s.waiveGap()
+		s.sendRead(late).expectError(protocol.DataLost)
+		s.expectAbsence("late", true)
+
+		maps.Copy(s.store.Objects, uploaded)
+		s.sleep(observationDuration)
+		s.sendRead(late).expectData("late blob")
+		s.sendObjectRead("late").expectData("late object")
+	})
+}
+
 func TestR27GapOfAnEpochWithoutALogBlocksAbsence(t *testing.T) {
 	t.Parallel()
 	runMirrorScript(t, func(s *mirrorScript) {

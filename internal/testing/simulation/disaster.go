@@ -227,11 +227,12 @@ func (s *simulation) finishRestore() error {
 	if err := cmp.Or(s.checkRestoredReceipts(earlyClient, phaseCopying), s.checkRestoredReceipts(store, phaseUnwaived)); err != nil {
 		return fmt.Errorf("before the waiver: %w", err)
 	}
+	s.mirror.batchesBeforeWaivers = s.listRestorableBatches()
 	for chainID := range uint32(len(s.registry.clusterMap.Chains)) {
 		if s.registry.clusterMap.Chains[chainID].Gap == nil {
 			continue
 		}
-		if err := s.waitUntil(2*restoreTimeout, func() error { return s.waiveGap(store, chainID) }); err != nil {
+		if err := s.waitUntil(2*restoreTimeout, func() error { return s.waiveLostRanges(store, chainID) }); err != nil {
 			return fmt.Errorf("waive the gap of chain %d: %w", chainID, err)
 		}
 	}
@@ -241,8 +242,8 @@ func (s *simulation) finishRestore() error {
 	return nil
 }
 
-// waiveGap takes one step of `declare-lost range --waive-proof`, and returns nil once nothing is left to do.
-func (s *simulation) waiveGap(store *client.Client, chainID uint32) error {
+// waiveLostRanges takes one step of `declare-lost range --waive-proof`, and returns nil once nothing is left to do.
+func (s *simulation) waiveLostRanges(store *client.Client, chainID uint32) error {
 	ctx, snapshot := context.Background(), s.takeSnapshot(s.registry.clusterMap)
 	chain := &snapshot.Map.Chains[chainID]
 	plan, err := admin.PlanDeclareRangesLost(snapshot, chainID, true)
@@ -250,7 +251,6 @@ func (s *simulation) waiveGap(store *client.Client, chainID uint32) error {
 		return err
 	}
 	if plan.Next != nil {
-		batches := s.listRestorableBatches()
 		if _, err := store.ListLosses(ctx, int(chainID)); err != nil {
 			s.counters["restore: declaration refused"]++
 			if strings.Contains(err.Error(), "run 'chainstore mirror restore") {
@@ -261,7 +261,6 @@ func (s *simulation) waiveGap(store *client.Client, chainID uint32) error {
 		if again, err := admin.PlanDeclareRangesLost(s.takeSnapshot(snapshot.Map), chainID, true); err != nil || again.Next == nil || !slices.Equal(again.Next.Encode(), plan.Next.Encode()) {
 			return errors.Join(errors.New("the missing ranges have changed"), err)
 		}
-		s.mirror.batchesAtDeclaration[chainID] = batches
 		return cmp.Or(store.ChangeClusterMap(ctx, plan.Next), errors.New("the map has changed"))
 	}
 	request, pending := snapshot.PlanWaivers(chain)

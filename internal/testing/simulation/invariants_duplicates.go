@@ -138,6 +138,8 @@ func (s *simulation) checkRepetition(identity recordIdentity, first, second logg
 		cause = "a forked history"
 	case isBeyondSeal && seal.IsFinal(), !isBeyondSeal && first.Key != second.Key:
 		return
+	case s.isMarkedLoss(first.batch) && s.isDeclaredLost(first.batch):
+		cause = "the waiver of its loss"
 	case needsProof:
 		s.failf("R4: epoch %d stores the keyed or pinned %+v, without a proof that %+v is absent", projection.Epoch, second, first)
 		return

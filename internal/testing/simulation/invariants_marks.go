@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -22,9 +21,6 @@ const (
 	markSlotBytes   = 4096
 	markRecordBytes = 40
 )
-
-// errMarkedBatchLost ends a run without a violation. The chain then needs an operator's waiver.
-var errMarkedBatchLost = errors.New("a fault destroyed the only copy of an unacknowledged batch below a mark")
 
 // parseMarkPath returns the log of a mark file.
 func parseMarkPath(path string) (log cluster.EpochID, isMark bool) {

@@ -262,7 +262,7 @@ func (s *simulation) checkArchives(chain uint32) error {
 			if !isSealed {
 				seal.Length = s.monitor.watermarks[projection.ID()] / s.profile.packBytes * s.profile.packBytes
 			}
-			if gaps := packed[projection.Epoch].Gaps(rangeset.Range{End: seal.Length}); len(gaps) > 0 {
+			if gaps := packed[projection.Epoch].Union(s.listUnpackableRanges(projection)).Gaps(rangeset.Range{End: seal.Length}); len(gaps) > 0 {
 				return fmt.Errorf("%s has not archived %v of epoch %d", m.name, gaps, projection.Epoch)
 			}
 		}

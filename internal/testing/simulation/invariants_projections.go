@@ -34,7 +34,6 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	}) {
 		return fmt.Errorf("R11: seals %v do not extend the open seals %v", next.Seals, openSeals)
 	}
-	var result error
 	for index, seal := range next.Seals {
 		s.countSeal(openSeals[index], seal)
 		sealed := s.registry.histories[next.Chain][seal.Epoch-1]
@@ -47,7 +46,7 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 			return err
 		}
 		if len(lost) > 0 {
-			result = errMarkedBatchLost
+			s.recordMarkedLoss(sealed, lost)
 		}
 		uncommitted := s.findMissing(sealed, sealed.ID(), added, 0).Subtract(lost)
 		uncopied := s.findMissing(next, sealed.ID(), added, parent.Epoch)
@@ -58,7 +57,7 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 			return fmt.Errorf("R11: seal %v includes the uncommitted ranges %v, but a new member lacks %v", seal, uncommitted, uncopied)
 		}
 	}
-	return result
+	return nil
 }
 
 // findMissing returns the parts of a range of log that some member of projection lacks.

@@ -64,6 +64,7 @@ func (s *simulation) mayViolateRecovery(o *history.Operation) bool {
 		return true
 	}
 	return (o.Key != "" || o.IsPinned) && slices.ContainsFunc(s.listAppendChains(o), func(chain uint32) bool {
-		return s.registry.haltedChains[chain] || o.End <= s.proofDeadlines[chain]
+		loss := s.markedLosses[chain]
+		return s.registry.haltedChains[chain] || o.End <= s.proofDeadlines[chain] || loss != nil && loss.startTime <= o.End && o.End <= loss.proofDeadline
 	})
 }

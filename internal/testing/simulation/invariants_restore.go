@@ -58,16 +58,11 @@ func (s *simulation) listRestorableBatches() map[cluster.EpochID]rangeset.Set {
 }
 
 // isRestorable reports whether batches have one with receipt, below a seal of the restored history.
-// An upload that ended after the declaration of its range does not count.
 func (s *simulation) isRestorable(batches map[cluster.EpochID]rangeset.Set, receipt history.Descriptor) bool {
 	file, _ := record.ParseFileName(receipt.Name) // A server has issued it.
 	return slices.ContainsFunc(s.records.byReceipt[receiptKey{receipt.Name, receipt.Offset, receipt.Length, receipt.Checksum}], func(id batchID) bool {
 		// A redirect on another chain has the same receipt.
 		seal, isAncestor := s.registry.findSealAt(s.registry.findLatestProjection(file.Chain), id.log)
-		isDeclared := slices.ContainsFunc(s.registry.clusterMap.Chains[file.Chain].ListLostRanges(id.log.Number), id.logRange.Overlaps)
-		if isDeclared && !s.mirror.batchesAtDeclaration[file.Chain][id.log].Contains(id.logRange) {
-			return false
-		}
 		return isAncestor && id.logRange.End <= seal.Length && batches[id.log].Contains(id.logRange)
 	})
 }
@@ -89,6 +84,14 @@ func (s *simulation) checkRestoredReceipts(store *client.Client, phase restorePh
 			s.extendRestore(file.Chain)
 			data, err = store.Read(ctx, receipt.Name, int64(receipt.Offset), int64(receipt.Length))
 		}
+		// The servers list the mirror periodically, also for a range that was declared lost before its upload arrived.
+		if errors.Is(err, client.ErrDataLost) && phase == phaseWaived && s.isRestorable(batches, receipt) && !s.isRestorable(s.mirror.batchesBeforeWaivers, receipt) {
+			s.counters["restore: upload after a declaration"]++
+			err = s.waitUntil(restoreTimeout, func() (err error) {
+				data, err = store.Read(ctx, receipt.Name, int64(receipt.Offset), int64(receipt.Length))
+				return err
+			})
+		}
 		switch {
 		case err == nil && checksum.Compute(data) == receipt.Checksum:
 			s.counters["restore: receipt read"]++
@@ -101,12 +104,27 @@ func (s *simulation) checkRestoredReceipts(store *client.Client, phase restorePh
 		case isEarly:
 		default:
 			s.counters["restore: receipt lost"]++
-			if _, err := store.Write(ctx, receipt.Name, int64(receipt.Offset), make([]byte, receipt.Length)); !errors.Is(err, client.ErrDataLost) && !errors.Is(err, client.ErrUnavailable) {
-				return fmt.Errorf("R27: a write to the lost range %+v ends with %w, expected data_lost or unavailable", receipt, err)
+			if err := s.checkWriteToLostRange(store, receipt); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// checkWriteToLostRange accepts `written` only if a late upload has brought the receipt's own bytes back since its read.
+func (s *simulation) checkWriteToLostRange(store *client.Client, receipt history.Descriptor) error {
+	_, err := store.Write(context.Background(), receipt.Name, int64(receipt.Offset), make([]byte, receipt.Length))
+	if errors.Is(err, client.ErrDataLost) || errors.Is(err, client.ErrUnavailable) {
+		return nil
+	}
+	if errors.Is(err, client.ErrWritten) {
+		if data, err := store.Read(context.Background(), receipt.Name, int64(receipt.Offset), int64(receipt.Length)); err == nil && checksum.Compute(data) == receipt.Checksum {
+			s.counters["restore: lost receipt returned with a late upload"]++
+			return nil
+		}
+	}
+	return fmt.Errorf("R27: a write to the lost range %+v ends with %w, expected data_lost or unavailable", receipt, err)
 }
 
 // checkRestoredObjects also requires that each listed object is found by its name, and that new names work.

@@ -64,8 +64,8 @@ type mirrorState struct {
 	// The first waitedOperationCount operations, and the acknowledged frames of waitedFrames, preceded a successful wait.
 	waitedOperationCount int
 	waitedFrames         [][]frameSource
-	// batchesAtDeclaration has, by chain, the result of listRestorableBatches before its last declaration of a loss.
-	batchesAtDeclaration map[uint32]map[cluster.EpochID]rangeset.Set
+	// batchesBeforeWaivers is the result of listRestorableBatches before the first declaration of a loss.
+	batchesBeforeWaivers map[cluster.EpochID]rangeset.Set
 	// isDisasterInProgress is true from the first destruction of a chain on. Agents then get the endpoints of the running machines.
 	isDisasterInProgress bool
 }
@@ -108,9 +108,8 @@ func (p *profile) limitToMirrorFaults() {
 // startMirror enables the mirror in clusterMap, which is the first one.
 func (s *simulation) startMirror(clusterMap *cluster.Map) error {
 	s.mirror = &mirrorState{
-		batchesAtDeclaration: map[uint32]map[cluster.EpochID]rangeset.Set{},
-		store:                &mirrorStore{simulation: s, objects: map[string]mirrorObject{}, probabilities: map[storeFault]float64{}},
-		writes:               frameDecoder{}, auditInterval: pick(s.Scheduler, 0, 4*time.Second, 10*time.Second), maxBytesPerSecond: pick[uint64](s.Scheduler, 0, 0, 4<<20),
+		store:  &mirrorStore{simulation: s, objects: map[string]mirrorObject{}, probabilities: map[storeFault]float64{}},
+		writes: frameDecoder{}, auditInterval: pick(s.Scheduler, 0, 4*time.Second, 10*time.Second), maxBytesPerSecond: pick[uint64](s.Scheduler, 0, 0, 4<<20),
 	}
 	keys := loadMirrorKeys()
 	if err := repository.Initialize(context.Background(), s.mirror.store, keys.agent, keys.escrow, mirrorRoot, 0); err != nil {

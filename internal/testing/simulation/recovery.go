@@ -52,7 +52,7 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 		s.formatEmptyDisks()
 		err = errors.Join(err, s.waitUntil(convergenceTimeout, func() error {
 			s.declareReplacedDisks()
-			return s.checkConvergence()
+			return cmp.Or(s.declareMarkedLosses(), s.checkConvergence())
 		}))
 	}
 	// Conflicting histories stop a chain, but must raise an alarm.
@@ -82,7 +82,7 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	if err := s.appendCollisions(auditor); err != nil {
 		return err
 	}
-	if err := s.workload.ReadBack(context.Background(), auditor.recorded); err != nil {
+	if err := s.readBack(auditor); err != nil {
 		return err
 	}
 	if err := s.checkStreams(auditor); err != nil {
@@ -121,26 +121,34 @@ func (s *simulation) checkBesideHaltedChains() error {
 	if err := s.verifyReplicas(auditor); err != nil {
 		return err
 	}
-	writes := slices.DeleteFunc(slices.Clone(s.operations), func(o history.Operation) bool {
-		return o.Error != "" || o.Kind != history.KindAppend && o.Kind != history.KindWrite && o.Kind != history.KindPutObject
-	})
+	writes := s.listAcknowledgedWrites()
 	errs := make([]error, len(writes))
 	s.runConcurrently(len(writes), func(index int) {
-		written := writes[index].Result
-		file, _ := protocol.ParseFileName(written.Name) // The history checks the receipts.
-		switch {
-		case writes[index].Kind == history.KindPutObject:
-			haltedReader.recorded.GetObject(context.Background(), written.Name)
-		case s.registry.haltedChains[file.Chain]:
-			haltedReader.recorded.Read(context.Background(), written.Name, written.Offset, written.Length)
-		default:
-			s.counters["recovery: read back beside a halted chain"]++
-			if o := auditor.recorded.Read(context.Background(), written.Name, written.Offset, written.Length); o.Error != "" {
-				errs[index] = fmt.Errorf("P1: chain %d is not halted, but a read fails: %v", file.Chain, &o)
-			}
+		file, _ := protocol.ParseFileName(writes[index].Result.Name) // The history checks the receipts.
+		if writes[index].Kind == history.KindPutObject || s.registry.haltedChains[file.Chain] {
+			readWritten(haltedReader, writes[index])
+			return
+		}
+		s.counters["recovery: read back beside a halted chain"]++
+		if o := readWritten(auditor, writes[index]); o.Error != "" {
+			errs[index] = fmt.Errorf("P1: chain %d is not halted, but a read fails: %v", file.Chain, &o)
 		}
 	})
 	return cmp.Or(append(errs, nil)...)
+}
+
+func (s *simulation) listAcknowledgedWrites() []history.Operation {
+	return slices.DeleteFunc(slices.Clone(s.operations), func(o history.Operation) bool {
+		return o.Error != "" || o.Kind != history.KindAppend && o.Kind != history.KindWrite && o.Kind != history.KindPutObject
+	})
+}
+
+// readWritten reads what write has stored. The history checks the answer.
+func readWritten(c *clientHost, write history.Operation) history.Operation {
+	if write.Kind == history.KindPutObject {
+		return c.recorded.GetObject(context.Background(), write.Result.Name)
+	}
+	return c.recorded.Read(context.Background(), write.Result.Name, write.Result.Offset, write.Result.Length)
 }
 
 // declarePendingLosses does what an operator must do before some seals can become final.
@@ -151,7 +159,7 @@ func (s *simulation) declarePendingLosses() (probeStart time.Duration, err error
 	if err := s.waitUntil(history.RecoveryTimeout, s.checkReplacedDisksReported); err != nil {
 		return 0, err
 	}
-	needsDeclaration := len(s.listLostEpochs()) > 0 || s.hasReplacedDisk()
+	needsDeclaration := len(s.listLostEpochs()) > 0 || s.hasReplacedDisk() || len(s.markedLosses) > 0
 	if !needsDeclaration && !slices.ContainsFunc(s.machines, (*machine).awaitsFormat) {
 		return faultEnd, nil
 	}
@@ -171,7 +179,15 @@ func (s *simulation) declarePendingLosses() (probeStart time.Duration, err error
 		return 0, err
 	}
 	s.resolveMissingDisks(waitingChains)
-	return s.Now(), nil
+	if len(s.markedLosses) > 0 {
+		// The declaration needs every disk of the chain.
+		s.formatEmptyDisks()
+		err = s.waitUntil(convergenceTimeout, func() error {
+			s.declareReplacedDisks()
+			return s.declareMarkedLosses()
+		})
+	}
+	return s.Now(), err
 }
 
 // checkReplacedDisksReported fails while a server that may need a declaration or a format has no status.
@@ -235,9 +251,19 @@ func (s *simulation) probeChains(clients []*clientHost, start time.Duration) []e
 			prefix = fmt.Sprint("probe-", number)
 		}
 		errs[index] = s.waitUntil(history.RecoveryTimeout, func() error {
+			// A client that lacks an added chain would probe another one.
+			if index >= s.profile.chainCount {
+				if known, err := c.client.ClusterMap(context.Background()); err != nil || len(known.Chains) <= index {
+					return errors.Join(errors.New("the client's map lacks the chain"), err)
+				}
+			}
 			noSpaceCount := s.monitor.noSpaceCounts[prefix]
-			if o := c.recorded.Append(context.Background(), prefix, s.Random.Uint64(), 100, true, ""); o.Error != "" {
+			o := c.recorded.Append(context.Background(), prefix, s.Random.Uint64(), 100, true, "")
+			if o.Error != "" {
 				return errors.New(o.Message)
+			}
+			if file, _ := protocol.ParseFileName(o.Result.Name); file.Chain != chains[index].ID { // The history checks the receipts.
+				return fmt.Errorf("chain %d took the append", file.Chain)
 			}
 			if s.monitor.noSpaceCounts[prefix] > noSpaceCount {
 				return errors.New("the chain answered no_space, and another one took the append")
@@ -259,7 +285,7 @@ func (s *simulation) retryKeys(c *clientHost) error {
 		}
 		err := s.waitUntil(history.RecoveryTimeout, func() error {
 			o := c.recorded.Append(context.Background(), failed.Name, failed.Seed, failed.Length, false, failed.Key)
-			if o.Error != "" && o.Error != protocol.InvalidArgument {
+			if o.Error != "" && o.Error != protocol.InvalidArgument && (o.Error != protocol.DataLost || !s.needsLostRecord(&o)) {
 				return fmt.Errorf("key %q takes no append after the faults: %s", o.Key, o.Message)
 			}
 			return nil
@@ -391,7 +417,7 @@ func (s *simulation) verifyReplicas(auditor *clientHost) error {
 			if result.DamagedBytes > 0 {
 				s.counters["recovery: verify found damage"]++
 			}
-			if result.UnrepairedBytes > 0 {
+			if uint64(result.UnrepairedBytes) > s.markedLosses[uint32(result.Chain)].countBytes() {
 				return fmt.Errorf("verify left damage: %+v", result)
 			}
 		}
@@ -425,7 +451,7 @@ func (s *simulation) compareReplicas(chain uint32) error {
 		held := collectRanges(stored)
 		for epoch := uint64(1); epoch < latest.Epoch; epoch++ {
 			seal, _ := s.registry.findSeal(chain, epoch)
-			if gaps := held[epoch].Gaps(rangeset.Range{End: seal.Length}); len(gaps) > 0 {
+			if gaps := held[epoch].Union(s.markedLosses[chain].listRanges(epoch)).Gaps(rangeset.Range{End: seal.Length}); len(gaps) > 0 {
 				return fmt.Errorf("%s reports a complete replica, but its disks lack %v of epoch %d", member.Name, gaps, epoch)
 			}
 		}

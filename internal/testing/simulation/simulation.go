@@ -10,7 +10,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -68,6 +67,8 @@ type simulation struct {
 	// proofDeadlines is nil until an operator's declarations. It then holds, for each chain with a provisional seal
 	// that waited for them, the history's time by which its keyed and pinned appends succeed.
 	proofDeadlines map[uint32]int64
+	// markedLosses has the chains that have lost an unacknowledged batch below a mark.
+	markedLosses map[uint32]*markedLoss
 
 	injection injectionState
 	monitor   monitor
@@ -91,7 +92,7 @@ type clientHost struct {
 func Run(seed uint64, trace io.Writer) Result { return runWithProfile(seed, trace, drawProfile) }
 
 func runWithProfile(seed uint64, trace io.Writer, createProfile func(*scheduler.Scheduler) profile) Result {
-	s := &simulation{Scheduler: scheduler.New(seed), trace: trace, counters: map[string]int{}, restoresCopies: seed%4 == 3}
+	s := &simulation{Scheduler: scheduler.New(seed), trace: trace, counters: map[string]int{}, markedLosses: map[uint32]*markedLoss{}, restoresCopies: seed%4 == 3}
 	s.profile = createProfile(s.Scheduler)
 	s.tracef("profile %+v", s.profile)
 	s.control = s.NewProcess("control")
@@ -101,10 +102,6 @@ func runWithProfile(seed uint64, trace io.Writer, createProfile func(*scheduler.
 	// A wrong answer explains more than a failure to recover, so it is reported first.
 	if historyErr := s.checkHistory(err == nil); historyErr != nil {
 		err = historyErr
-	}
-	if errors.Is(err, errMarkedBatchLost) {
-		s.counters["mark: run ended by the loss of an unacknowledged batch"]++
-		err = nil
 	}
 	return Result{Err: err, TraceHash: s.TraceHash(), Counters: s.counters, Duration: s.Elapsed()}
 }
@@ -228,7 +225,7 @@ func (s *simulation) recordOperation(operation history.Operation) {
 // checkHistory returns the violations in the clients' history. An incomplete one
 // lacks the writes in flight, so only omissions and stale answers are certain in it.
 func (s *simulation) checkHistory(isComplete bool) error {
-	report := history.Check(s.translateWaivedLosses(), 0)
+	report := history.Check(s.translateMarkedLosses(s.translateWaivedLosses()), 0)
 	reported := history.Report{}
 	for outcome, count := range report.Outcomes {
 		s.counters["operation: "+outcome] += count

@@ -1,0 +1,148 @@
+package simulation
+
+// A fault may destroy the only copy of an unacknowledged batch below a mark. The final seal includes it, since the servers
+// cannot know that it had no receipt. This file lets an operator declare exactly that range lost, so that the run goes on.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const awaitsOperator = math.MaxInt64
+
+// markedLoss is what one chain has lost in that way.
+type markedLoss struct {
+	// ranges are indexed by epoch.
+	ranges map[uint64]rangeset.Set
+	// startTime is the history's time of the first seal. Keyed and pinned appends must succeed by proofDeadline, or awaitsOperator.
+	startTime, proofDeadline int64
+}
+
+func (s *simulation) recordMarkedLoss(sealed *cluster.Projection, lost rangeset.Set) {
+	s.counters["mark: unacknowledged batch lost"]++
+	s.tracef("chain %d has lost %v of epoch %d, which had no receipt", sealed.Chain, lost, sealed.Epoch)
+	if s.markedLosses[sealed.Chain] == nil {
+		s.markedLosses[sealed.Chain] = &markedLoss{ranges: map[uint64]rangeset.Set{}, startTime: s.control.Now().UnixNano()}
+	}
+	for _, r := range lost {
+		s.monitor.destroyedBatches = append(s.monitor.destroyedBatches, batchID{sealed.ID(), r})
+	}
+	loss := s.markedLosses[sealed.Chain]
+	loss.ranges[sealed.Epoch], loss.proofDeadline = loss.ranges[sealed.Epoch].Union(lost), awaitsOperator
+}
+
+// listRanges accepts a nil loss.
+func (l *markedLoss) listRanges(epoch uint64) rangeset.Set {
+	if l == nil {
+		return nil
+	}
+	return l.ranges[epoch]
+}
+
+// declareMarkedLosses takes one step of `declare-lost range --waive-proof` for each chain that needs it, and returns nil once none does.
+func (s *simulation) declareMarkedLosses() (err error) {
+	for _, chainID := range slices.Sorted(maps.Keys(s.markedLosses)) {
+		loss := s.markedLosses[chainID]
+		if loss.proofDeadline != awaitsOperator || s.registry.haltedChains[chainID] {
+			continue
+		}
+		stepErr := s.waiveLostRanges(s.clients[0].client, chainID)
+		for _, declared := range s.registry.clusterMap.Chains[chainID].LostRanges {
+			if !loss.ranges[declared.Epoch].Contains(declared.Range) {
+				s.failf("P1: every server of chain %d lacks %+v, but the faults have destroyed only %v", chainID, declared, loss.ranges)
+			}
+		}
+		if stepErr != nil {
+			err = errors.Join(err, fmt.Errorf("declare the loss of %v on chain %d: %w", loss.ranges, chainID, stepErr))
+			continue
+		}
+		s.counters["mark: lost batch declared"]++
+		loss.proofDeadline = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
+	}
+	return err
+}
+
+// countBytes accepts a nil loss.
+func (l *markedLoss) countBytes() (lostBytes uint64) {
+	if l != nil {
+		for _, ranges := range l.ranges {
+			lostBytes += ranges.Length()
+		}
+	}
+	return lostBytes
+}
+
+// needsLostRecord reports whether o concerns a record of a lost batch, which the servers list if its metadata is left.
+func (s *simulation) needsLostRecord(o *history.Operation) bool {
+	for receipt, batches := range s.records.byReceipt {
+		isOverlapping := o.Kind != history.KindRead && o.Kind != history.KindWrite || receipt.offset < o.Offset+o.Length && o.Offset < receipt.offset+receipt.length
+		isRetry := o.Kind == history.KindAppend && receipt.checksum == o.Checksum
+		if (receipt.name == o.Name && isOverlapping || isRetry) && slices.ContainsFunc(batches, s.isMarkedLoss) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *simulation) isMarkedLoss(id batchID) bool {
+	return s.markedLosses[s.registry.projections[id.log].Chain].listRanges(id.log.Number).Contains(id.logRange)
+}
+
+// readBack reads all that the cluster lists. After such a loss that includes lost records, so each receipt is also read by itself.
+func (s *simulation) readBack(auditor *clientHost) error {
+	err := s.workload.ReadBack(context.Background(), auditor.recorded)
+	if len(s.markedLosses) == 0 || err != nil && (!errors.Is(err, protocol.DataLost) || errors.Is(err, protocol.Unavailable)) {
+		return err
+	}
+	s.counters["mark: read back after a loss"]++
+	for _, write := range s.listAcknowledgedWrites() {
+		if o := readWritten(auditor, write); o.Error != "" {
+			return fmt.Errorf("P1: only a batch without a receipt was lost, but a read fails: %v", &o)
+		}
+	}
+	return nil
+}
+
+// translateMarkedLosses replaces data_lost after such a loss by an answer that the history checker accepts only
+// if the operation concerned nothing with a receipt. Any other operation may be refused only until the declaration.
+func (s *simulation) translateMarkedLosses(operations []history.Operation) []history.Operation {
+	for index := range operations {
+		o := &operations[index]
+		file, err := record.ParseFileName(o.Name)
+		for chainID, loss := range s.markedLosses {
+			switch {
+			case o.Error != protocol.DataLost || o.End < loss.startTime || err == nil && file.Chain != chainID:
+			case s.needsLostRecord(o):
+				o.Error = protocol.Unavailable
+			case o.Kind == history.KindRead:
+				o.Error = protocol.Unwritten
+			case o.Kind == history.KindGetObject || o.Kind == history.KindStatObject:
+				o.Error = protocol.NotFound
+			case o.Start <= loss.proofDeadline || o.HasUnidentifiedLoss:
+				o.Error = protocol.Unavailable
+			}
+		}
+	}
+	return operations
+}
+
+func (s *simulation) isDeclaredLost(id batchID) bool {
+	return s.registry.clusterMap.Chains[s.registry.projections[id.log].Chain].ListLostRanges(id.log.Number).Contains(id.logRange)
+}
+
+// listUnpackableRanges returns the lost ranges of projection's log, and the segments that have a part of one.
+func (s *simulation) listUnpackableRanges(projection *cluster.Projection) rangeset.Set {
+	lost := s.markedLosses[projection.Chain].listRanges(projection.Epoch)
+	segments := slices.DeleteFunc(s.listSegmentRanges(projection.ID()), func(r rangeset.Range) bool { return !slices.ContainsFunc(lost, r.Overlaps) })
+	return lost.Union(rangeset.Collect(segments))
+}
