@@ -367,3 +367,18 @@ func TestSiteRestoreRefusesAForkedOrDamagedHistory(t *testing.T) {
 		expectEqual(s.script, "last epoch", s.readLatestProjection().ID(), latest.ID())
 	})
 }
+
+func TestRestoreOfAChainWithoutAnEpochCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		servers := s.replaceMachines(false)
+		delete(s.registry.streams, registry.ChainStream(0))
+		s.startMachines()
+		s.waitForMap()
+		for range 2 {
+			_, err := admin.RestoreChain(context.Background(), s.newRestore(), 0, servers)
+			s.requireNoError(err)
+			s.waitForMembers(s.machines...)
+		}
+	})
+}

@@ -145,9 +145,10 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 		return nil, err
 	}
 	chain := &m.Chains[chainID]
-	if !slices.ContainsFunc(replacements, func(server cluster.Server) bool {
+	isRepetition := len(replacements) > 0 && !slices.ContainsFunc(replacements, func(server cluster.Server) bool {
 		return chain.FindServer(server.Name) == nil || chain.IsLost(server.Name)
-	}) {
+	})
+	if isRepetition {
 		replacements = nil
 	}
 	snapshot, err := r.ProbeServers(ctx, m, slices.Concat(chain.Servers, replacements))
@@ -156,7 +157,7 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 	}
 	snapshot.Map = m
 	plan := &Plan{Next: m.Next(), watchedChains: []uint32{chainID}}
-	openEpochs, err := snapshot.planChainServers(plan, chain, history, replacements)
+	openEpochs, err := snapshot.planChainServers(plan, chain, history, replacements, isRepetition)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +189,8 @@ func checkHistoryIsCurrent(ctx context.Context, source *repository.Repository, c
 }
 
 // planChainServers replaces the servers of chain in plan, and returns the epochs whose logs have lost their end.
-func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cluster.History, replacements []cluster.Server) (openEpochs []uint64, err error) {
+// isRepetition means that the operator has named replacements which the chain already has.
+func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cluster.History, replacements []cluster.Server, isRepetition bool) (openEpochs []uint64, err error) {
 	// The address of an old server may have passed to its replacement.
 	lostServers := slices.DeleteFunc(slices.Clone(chain.Servers), func(server cluster.Server) bool {
 		return server.State != cluster.ServerLost || s.Statuses[server.Name] == nil
@@ -204,7 +206,9 @@ func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cl
 				openEpochs = append(openEpochs, open.Epoch)
 			}
 		}
-		if len(openEpochs) == 0 {
+		// The restore of a chain that had no epoch yet leaves no gap.
+		isRestored := isRepetition && chain.Gap == nil && len(chain.Servers)-len(chain.UsableServers()) >= cluster.ReplicaCount
+		if len(openEpochs) == 0 && !isRestored {
 			return nil, fmt.Errorf("%w. If every server of chain %d is reinstalled, repeat the command once `chainstore status` names the lost epoch", runningErr, chain.ID)
 		}
 		return openEpochs, nil
