@@ -184,7 +184,7 @@ func (s *simulation) declareLosses(auditor *clientHost, members []*machine) erro
 	if _, err := auditor.client.Verify(context.Background(), nil); err != nil {
 		return err
 	}
-	var lostRanges []cluster.LostRange
+	lostRanges := slices.Clone(s.registry.clusterMap.Chains[0].LostRanges)
 	waivesProof := s.DrawBool(0.5)
 	for _, log := range members[0].server.Status().Missing {
 		for _, m := range members[1:] {
