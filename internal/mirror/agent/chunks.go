@@ -20,7 +20,7 @@ import (
 // A gap is fetched in about pacedFetchCount requests over pacingDuration, within the bounds on their size. Fetching
 // each second's batches at once stalled the server's appends (journal/mirror.md). A long gap is hardly slowed.
 const (
-	minFetchBytes, maxFetchBytes = 512 << 10, 8 << 20
+	minFetchBytes, maxFetchBytes = 512 << 10, 4 << 20
 	pacedFetchCount              = 64
 	pacingDuration               = 400 * time.Millisecond
 )
@@ -239,7 +239,10 @@ func (s *session) fetchBatches(address string, request chunkFetch) (*buffer.Buff
 
 // fetchPrefix returns the unverified prefix of the range that the server supplies, and the failure that ended it, if any.
 func (s *session) fetchPrefix(address string, request chunkFetch) (data *buffer.Buffer, err error) {
-	client, requested := s.servers.findClient(address, laneChunks), request.Range
+	requested := request.Range
+	findClient := func(index int) *transport.Client {
+		return s.servers.findClient(address, selectLane(laneChunks, uint64(index)))
+	}
 	fetchBytes := min(max(request.gapBytes/pacedFetchCount/batch.Alignment*batch.Alignment, minFetchBytes), maxFetchBytes)
 	interval := pacingDuration * time.Duration(fetchBytes) / time.Duration(request.gapBytes)
 	var calls []*transport.Call
@@ -248,14 +251,14 @@ func (s *session) fetchPrefix(address string, request chunkFetch) (data *buffer.
 		if start > requested.Start {
 			s.tasks.Sleep(interval)
 		}
-		calls = append(calls, client.Start(protocol.TypeFetch, transport.EncodeJSON(request.FetchRequest), nil, s.Runtime.NewSignal()))
+		calls = append(calls, findClient(len(calls)).Start(protocol.TypeFetch, transport.EncodeJSON(request.FetchRequest), nil, s.Runtime.NewSignal()))
 	}
 	data = buffer.Get(int(requested.Length()))
 	length := 0
 	for index, call := range calls {
 		isContiguous := err == nil && length == index*int(fetchBytes)
 		if isContiguous && !call.Wait(s.tasks.Context(), fetchTimeout) {
-			client.DisconnectIfSilent(fetchTimeout)
+			findClient(index).DisconnectIfSilent(fetchTimeout)
 		}
 		body, callErr := call.Finish()
 		if isContiguous && callErr == nil {

@@ -15,7 +15,7 @@ import (
 )
 
 // packFetchDepth requests of packFetchBytes are in flight, so that the servers' disks and the store work at once.
-const packFetchBytes, packFetchDepth = 4 << 20, 3
+const packFetchBytes, packFetchDepth = 2 << 20, 6
 
 // packSource is the file of a pack, merged block by block from the servers' copies. It is safe for concurrent use.
 type packSource struct {
@@ -34,7 +34,7 @@ func (p *packSource) fetchBlocks(blocks rangeset.Range) (merged *buffer.Buffer, 
 	for index := firstIndex; index < firstIndex+len(p.addresses) && (merged == nil || len(invalid) > 0); index++ {
 		address := p.addresses[index%len(p.addresses)]
 		p.limiter.waitForTurn(lanePacks, blocks.Length())
-		body, err := p.servers.findClient(address, lanePacks).Call(p.tasks.Context(), protocol.TypeFetchPack, request, nil, fetchTimeout)
+		body, err := p.servers.findClient(address, selectLane(lanePacks, blocks.Start/packFetchBytes)).Call(p.tasks.Context(), protocol.TypeFetchPack, request, nil, fetchTimeout)
 		if err == nil && uint64(len(body.Bytes)) != blocks.Length() {
 			err = fmt.Errorf("the response has %d bytes, expected %d", len(body.Bytes), blocks.Length())
 			body.Release()

@@ -29,16 +29,21 @@ const (
 // lane separates the connections to one server, so that a pack delays no chunk, and a chunk no position.
 type lane int
 
-const resultLaneCount = 4
+// laneWidth connections carry each kind of data. With Linux's default buffers, one carries at most 4 MiB per round trip,
+// and one core encrypts it.
+const laneWidth = 4
 
 const (
-	laneControl lane = iota
-	laneChunks
-	lanePacks
-	// laneResults is the first of resultLaneCount, which let that many cores encrypt a restore.
-	laneResults
-	laneCount = laneResults + resultLaneCount
+	laneControl lane = 0
+	// Each of these is the first of laneWidth.
+	laneChunks  = laneControl + 1
+	lanePacks   = laneChunks + laneWidth
+	laneResults = lanePacks + laneWidth
+	laneCount   = laneResults + laneWidth
 )
+
+// selectLane returns the lane of the request with that index, among those that start with first.
+func selectLane(first lane, index uint64) lane { return first + lane(index%laneWidth) }
 
 // serverPool holds the connections to the servers. It is safe for concurrent use.
 type serverPool struct {

@@ -68,7 +68,7 @@ func (s *session) runTask(chainID uint32, address string, task protocol.MirrorTa
 	if resultBytes > 0 {
 		s.taskMemory.acquire(resultBytes)
 		defer s.taskMemory.release(resultBytes)
-		selected = laneResults + lane(task.ID%resultLaneCount)
+		selected = selectLane(laneResults, task.ID)
 	}
 	header := protocol.MirrorResultHeader{ID: task.ID}
 	result, err := s.answerTask(chainID, task)
