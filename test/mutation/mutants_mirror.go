@@ -64,10 +64,13 @@ var _ = registerMutants([]mutant{
 		{"mirror/repository/repository.go", "\treturn r.compareContent(ctx, key, content)", "\treturn nil"},
 	}},
 	{"R22", "A pack's record precedes its read", mirrorReadBackTest, []edit{
-		{"mirror/repository/repository.go", "return record, r.VerifyPack(ctx, key, record)", "return record, nil"},
+		{"mirror/repository/repository.go", "err = r.copyContent(ctx, key, returned); err == nil && *returned != *uploaded", "returned == uploaded"},
 	}},
 	{"R22", "A read of an object's prefix counts", mirrorReadBackTest, []edit{
 		{"mirror/repository/repository.go", "len(comparison.expected) > 0", "false"},
+	}},
+	{"R22", "A new pack is read but not compared", mirrorReadBackTest, []edit{
+		{"mirror/repository/repository.go", "*returned != *uploaded", "false"},
 	}},
 	{"R22", "A pack is read but not compared", mirrorReadBackTest, []edit{
 		{"mirror/repository/repository.go", "hex.EncodeToString(digest.Sum(nil)) != record.SHA256 || ", ""},

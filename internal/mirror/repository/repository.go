@@ -17,6 +17,7 @@ import (
 	"filippo.io/age"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -243,13 +244,29 @@ func (r *Repository) ReadJSON(ctx context.Context, key layout.Key, record any) e
 
 // WritePack stores the file of a pack, and returns its size and digest once a separate request has returned the same.
 func (r *Repository) WritePack(ctx context.Context, key layout.Key, file io.Reader, sizeBytes uint64) (layout.PackRecord, error) {
-	digest := sha256.New()
-	encryptedBytes, err := r.put(ctx, key, io.TeeReader(file, digest))
+	digest, uploaded := sha256.New(), &summingWriter{}
+	encryptedBytes, err := r.put(ctx, key, io.TeeReader(file, io.MultiWriter(digest, uploaded)))
 	if err != nil {
 		return layout.PackRecord{}, err
 	}
 	record := layout.PackRecord{Key: key.String(), SizeBytes: sizeBytes, SHA256: hex.EncodeToString(digest.Sum(nil)), EncryptedBytes: encryptedBytes}
-	return record, r.VerifyPack(ctx, key, record)
+	returned := &summingWriter{}
+	if err = r.copyContent(ctx, key, returned); err == nil && *returned != *uploaded {
+		err = r.NewDamageError(key, errMismatch)
+	}
+	return record, err
+}
+
+// summingWriter identifies content that age has authenticated, at a tenth of the cost of SHA-256. Only a holder of
+// the recipients could forge such content, and could forge the pack's record too.
+type summingWriter struct {
+	sum       checksum.Sum
+	sizeBytes int64
+}
+
+func (w *summingWriter) Write(data []byte) (int, error) {
+	w.sum, w.sizeBytes = w.sum.Extend(data), w.sizeBytes+int64(len(data))
+	return len(data), nil
 }
 
 // VerifyPack reads all of the pack key and compares it with record.
