@@ -118,7 +118,9 @@ func copyToFile(ctx context.Context, file filesystem.File, content io.Reader) er
 	for offset := int64(0); ctx.Err() == nil; {
 		count, isLast, err := fillBuffer(content, data.Bytes)
 		if err == nil {
-			err = file.WriteBuffers([][]byte{data.Bytes[:count]}, offset)
+			// Only the last write is short, and only one that fails may still be using data.
+			data.Bytes = data.Bytes[:count]
+			err = filesystem.WriteShared(file, data, offset)
 		}
 		offset += int64(count)
 		if err == nil && (isLast || offset%syncIntervalBytes == 0) {
@@ -161,7 +163,7 @@ func (d *Directory) Get(ctx context.Context, key string, offset, lengthBytes int
 	if lengthBytes > 0 {
 		end = min(end, offset+lengthBytes)
 	}
-	return &directReader{ctx: ctx, store: d, file: file, offset: offset, end: end, blocks: buffer.Get(transferBytes)}, nil
+	return &directReader{ctx: ctx, store: d, file: file, offset: offset, end: end}, nil
 }
 
 // directReader reads [offset, end) of a file in aligned blocks.
@@ -170,7 +172,8 @@ type directReader struct {
 	store       *Directory
 	file        filesystem.File
 	offset, end int64
-	blocks      *buffer.Buffer
+	// blocks is the result of the last read, or nil.
+	blocks *buffer.Buffer
 	// unread is the part of blocks that precedes offset and was not returned yet.
 	unread []byte
 }
@@ -182,9 +185,11 @@ func (r *directReader) Read(destination []byte) (int, error) {
 		}
 		start := r.offset / buffer.Alignment * buffer.Alignment
 		lengthBytes := min(transferBytes, (r.end-start+buffer.Alignment-1)/buffer.Alignment*buffer.Alignment)
-		count, err := r.file.ReadAt(r.blocks.Bytes[:lengthBytes], start)
+		r.blocks.Release()
+		var err error
+		r.blocks, err = filesystem.ReadOwned(r.file, int(lengthBytes), start)
 		nextOffset := min(start+lengthBytes, r.end)
-		if start+int64(count) >= nextOffset {
+		if r.blocks != nil && start+int64(len(r.blocks.Bytes)) >= nextOffset {
 			err = r.ctx.Err()
 		}
 		if errors.Is(err, syscall.EIO) {

@@ -1,9 +1,11 @@
 package repository
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"filippo.io/age"
 
@@ -84,5 +86,8 @@ func (o *bufferedObject) fetchRange(start, end int64) ([]byte, error) {
 		return nil, err
 	}
 	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, end-start))
+	// The buffer of the previous request is reused. With bytes.MinRead to spare, ReadFrom does not grow it.
+	data := bytes.NewBuffer(slices.Grow(o.data[:0], int(end-start)+bytes.MinRead))
+	_, err = data.ReadFrom(io.LimitReader(body, end-start))
+	return data.Bytes(), err
 }

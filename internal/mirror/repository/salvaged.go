@@ -73,7 +73,6 @@ func (r *Repository) ReadLogBytes(ctx context.Context, key layout.Key) ([]byte, 
 		salvaged, err := r.ReadSalvaged(ctx, key)
 		return salvaged.Bytes, err
 	}
-	data := make([]byte, 0, key.Range.Length())
-	err := r.ReadChunk(ctx, key, func(b *batch.Batch) { data = append(data, b.Bytes...) })
-	return data, err
+	data := make([]byte, key.Range.Length())
+	return data, r.decodeChunk(ctx, key, data, func(*batch.Batch) {})
 }
