@@ -117,7 +117,7 @@ func (t *Tracker) Measure(now Observation) *protocol.MirrorStatus {
 	return status
 }
 
-// IsMirrored reports whether the mirror holds every byte that can have a receipt at target, except for omission.
+// IsMirrored reports whether the mirror holds the projection of target and every byte that can have a receipt there, except for omission.
 func (t *Tracker) IsMirrored(now Observation, target protocol.ChainPosition) (isMirrored bool, omission protocol.MirrorOmission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -127,7 +127,7 @@ func (t *Tracker) IsMirrored(now Observation, target protocol.ChainPosition) (is
 	if coverage == nil {
 		return false, omission
 	}
-	return now.History.Contains(target.Epoch) && !slices.ContainsFunc(now.History.ProvisionalSeals(), isEarlier) &&
+	return now.History.Contains(target.Epoch) && coverage.Epoch.Number >= target.Epoch.Number && !slices.ContainsFunc(now.History.ProvisionalSeals(), isEarlier) &&
 		isCovered(coverage, now.History, target), coverage.Omission
 }
 

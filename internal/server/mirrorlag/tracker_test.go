@@ -57,6 +57,17 @@ func TestLagGrowsWhileTheAgentIsSilent(t *testing.T) {
 	checkLag(t, &tracker, observe(second, 5003, 60), protocol.MirrorLag{UnmirroredBytes: 10, Seconds: 2})
 }
 
+func TestPositionInAnEmptyLogNeedsItsProjection(t *testing.T) {
+	history := buildHistory(t, cluster.Seal{Epoch: 1, Length: 300})
+	for epoch, expected := range map[uint64]bool{1: false, 2: true} {
+		var tracker Tracker
+		tracker.Record(observe(history, 0, 0), newReport(history.FindID(epoch), protocol.MirroredLog{Epoch: 1, PrefixBytes: 300}))
+		if actual, _ := tracker.IsMirrored(observe(history, 0, 0), protocol.ChainPosition{Epoch: history.FindID(2)}); actual != expected {
+			t.Errorf("with the projections through epoch %d: IsMirrored = %t, expected %t", epoch, actual, expected)
+		}
+	}
+}
+
 func TestIsMirrored(t *testing.T) {
 	final := buildHistory(t, cluster.Seal{Epoch: 1, Length: 300})
 	provisional := buildHistory(t, cluster.Seal{Epoch: 1, Length: 300, PendingMembers: []string{"a"}})
