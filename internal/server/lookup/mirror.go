@@ -3,13 +3,18 @@ package lookup
 // This file adds the mirror's report to each proof of a loss (R26), and answers for the gap of a restored chain (R27).
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+// mirrorSearchConcurrency logs are searched in the mirror at once.
+const mirrorSearchConcurrency = 16
 
 // Mirror is the off-site copy of the chain's logs. Its calls block, apart from IsEnabled.
 type Mirror interface {
@@ -35,20 +40,30 @@ func (f *Finder) checkMirrorLacks(history *cluster.History, logs []protocol.LogR
 	if !f.hasMirror() {
 		return nil
 	}
-	for _, log := range logs {
-		holdings, err := f.Mirror.SearchRanges(history.FindID(log.Epoch), log.Ranges)
-		switch {
-		case err != nil:
-			return newSilentMirrorError(err)
-		case len(holdings.Held) > 0 && holdings.Held[0].Start >= history.FindSeal(log.Epoch).Bytes && log.Epoch < history.Length():
-			return protocol.Errorf(protocol.Unavailable, "the mirror holds range %v of the log of epoch %d, beyond its provisional seal: run 'chainstore mirror restore --chain %d'",
-				holdings.Held[0], log.Epoch, history.Latest().Chain)
-		case len(holdings.Held) > 0:
-			return protocol.Errorf(protocol.Unavailable, "range %v of the log of epoch %d has not been copied from the mirror yet", holdings.Held[0], log.Epoch)
-		case len(holdings.Damaged) > 0 && includesDamaged:
-			return protocol.Errorf(protocol.Unavailable, "only the mirror has a damaged copy of range %v of the log of epoch %d, which the servers use after 'chainstore admin declare-lost range %d'",
-				holdings.Damaged[0], log.Epoch, history.Latest().Chain)
+	// During a restore the first log usually decides. Each search that finds nothing lists the store.
+	for start, count := 0, 1; start < len(logs); start, count = start+count, mirrorSearchConcurrency {
+		errs := make([]error, min(count, len(logs)-start))
+		platform.RunParallel(f.Runtime, len(errs), len(errs), func(index int) { errs[index] = f.checkMirrorLacksLog(history, logs[start+index], includesDamaged) })
+		if err := cmp.Or(errs...); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (f *Finder) checkMirrorLacksLog(history *cluster.History, log protocol.LogRanges, includesDamaged bool) error {
+	holdings, err := f.Mirror.SearchRanges(history.FindID(log.Epoch), log.Ranges)
+	switch {
+	case err != nil:
+		return newSilentMirrorError(err)
+	case len(holdings.Held) > 0 && holdings.Held[0].Start >= history.FindSeal(log.Epoch).Bytes && log.Epoch < history.Length():
+		return protocol.Errorf(protocol.Unavailable, "the mirror holds range %v of the log of epoch %d, beyond its provisional seal: run 'chainstore mirror restore --chain %d'",
+			holdings.Held[0], log.Epoch, history.Latest().Chain)
+	case len(holdings.Held) > 0:
+		return protocol.Errorf(protocol.Unavailable, "range %v of the log of epoch %d has not been copied from the mirror yet", holdings.Held[0], log.Epoch)
+	case len(holdings.Damaged) > 0 && includesDamaged:
+		return protocol.Errorf(protocol.Unavailable, "only the mirror has a damaged copy of range %v of the log of epoch %d, which the servers use after 'chainstore admin declare-lost range %d'",
+			holdings.Damaged[0], log.Epoch, history.Latest().Chain)
 	}
 	return nil
 }
