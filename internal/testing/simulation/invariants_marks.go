@@ -164,6 +164,10 @@ func (s *simulation) checkReportedMark(sender *machine, log cluster.EpochID, rep
 func (s *simulation) checkMarkedExtension(next, sealed *cluster.Projection, seal cluster.Seal, added rangeset.Range) (rangeset.Set, error) {
 	log := sealed.ID()
 	added.Start = max(added.Start, s.monitor.watermarks[log])
+	// A restore may have discarded the seal that committed the mirror's last batch, which checkUpload has verified.
+	if restored := s.registry.clusterMap.Chains[sealed.Chain].Gap.FindLog(sealed.Epoch); restored != nil {
+		added.Start = max(added.Start, restored.Length)
+	}
 	if !sealed.HasMarks() || added.IsEmpty() {
 		return nil, nil
 	}
