@@ -8,6 +8,8 @@ package rules
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -46,6 +48,13 @@ type script struct {
 	sockets      *network.Sockets
 	lastSequence uint64
 	serverLog    bytes.Buffer
+	// decodedProjections are indexed by their encoding, since each poll reads the whole history.
+	decodedProjections map[string]*cluster.Projection
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(300) // A fifth of the time would go to collection.
+	os.Exit(m.Run())
 }
 
 // runScript runs steps with seedCount seeds for each log format, each time on a new chain that serves in epoch 1.
@@ -77,6 +86,7 @@ type variant struct {
 func runScriptVariant(t *testing.T, firstSeed, count uint64, selectVariant func(seed uint64) variant, steps func(s *script)) {
 	for seed := firstSeed; seed < firstSeed+count; seed++ {
 		s := &script{variant: selectVariant(seed), scheduler: scheduler.New(seed), registry: memoryRegistry{streams: map[string][]registry.Entry{}}}
+		s.decodedProjections = map[string]*cluster.Projection{}
 		s.network = network.New(s.scheduler)
 		s.control = s.scheduler.NewProcess("control")
 		s.sockets = s.network.AddHost("client").Attach(s.control)
@@ -159,8 +169,13 @@ func (s *script) waitForMembers(members ...*machine) *cluster.Projection {
 func (s *script) readHistory() *cluster.History {
 	var projections []*cluster.Projection
 	for _, entry := range s.registry.streams[registry.ChainStream(0)] {
-		projection, err := cluster.DecodeProjection(entry.Value)
-		s.requireNoError(err)
+		projection := s.decodedProjections[string(entry.Value)]
+		if projection == nil {
+			var err error
+			projection, err = cluster.DecodeProjection(entry.Value)
+			s.requireNoError(err)
+			s.decodedProjections[string(entry.Value)] = projection
+		}
 		projections = append(projections, projection)
 	}
 	history, err := new(cluster.History).Extend(projections)
