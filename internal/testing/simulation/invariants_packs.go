@@ -267,7 +267,7 @@ func (s *simulation) checkArchives(chain uint32) error {
 			}
 		}
 		if len(m.outages) == 0 && len(m.storageFaults) == 0 {
-			if err := checkNoLeftoverSegment(m); err != nil {
+			if err := s.checkNoLeftoverSegment(m); err != nil {
 				return err
 			}
 		}
@@ -276,7 +276,7 @@ func (s *simulation) checkArchives(chain uint32) error {
 }
 
 // checkNoLeftoverSegment verifies that m has deleted each segment whose batches are all in packs.
-func checkNoLeftoverSegment(m *machine) error {
+func (s *simulation) checkNoLeftoverSegment(m *machine) error {
 	stored := scanBatches(m.disks)
 	packed := collectRanges(slices.DeleteFunc(slices.Clone(stored), func(b storedBatch) bool { return !b.isPacked() }))
 	isNeeded := map[string]bool{}
@@ -284,7 +284,7 @@ func checkNoLeftoverSegment(m *machine) error {
 		isNeeded[b.path] = isNeeded[b.path] || b.isPacked() || !packed[b.epoch].Contains(b.logRange)
 	}
 	for _, b := range stored {
-		if !isNeeded[b.path] {
+		if !isNeeded[b.path] && !s.hasLostBytes(m, b.path) {
 			return fmt.Errorf("%s keeps %s, although all of its batches are in packs", m.name, b.path)
 		}
 	}
@@ -301,7 +301,7 @@ func (s *simulation) checkReclamation() error {
 			if len(m.archiveDirectories) == 0 {
 				continue
 			}
-			err := s.waitUntil(reclamationTimeout, func() error { return checkNoLeftoverSegment(m) })
+			err := s.waitUntil(reclamationTimeout, func() error { return s.checkNoLeftoverSegment(m) })
 			if err == nil {
 				continue
 			} else if len(m.storageFaults) == 0 {
@@ -310,7 +310,7 @@ func (s *simulation) checkReclamation() error {
 			s.counters["recovery: restart to reclaim a segment"]++
 			s.killServer(m)
 			s.startServer(m)
-			if err := s.waitUntil(convergenceTimeout, func() error { return cmp.Or(s.checkConvergence(), checkNoLeftoverSegment(m)) }); err != nil {
+			if err := s.waitUntil(convergenceTimeout, func() error { return cmp.Or(s.checkConvergence(), s.checkNoLeftoverSegment(m)) }); err != nil {
 				return fmt.Errorf("after a restart for reclamation: %w", err)
 			}
 		}

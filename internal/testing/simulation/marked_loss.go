@@ -146,3 +146,10 @@ func (s *simulation) listUnpackableRanges(projection *cluster.Projection) ranges
 	segments := slices.DeleteFunc(s.listSegmentRanges(projection.ID()), func(r rangeset.Range) bool { return !slices.ContainsFunc(lost, r.Overlaps) })
 	return lost.Union(rangeset.Collect(segments))
 }
+
+// hasLostBytes reports whether the segment at path has what is left of a lost batch, which no pack replaces.
+func (s *simulation) hasLostBytes(m *machine, path string) bool {
+	log, start := parseSegmentPath(path)
+	lost := s.markedLosses[s.registry.projections[log].Chain].listRanges(log.Number)
+	return slices.ContainsFunc(lost, rangeset.Range{Start: start, End: start + uint64(len(m.disks.Content(path)))}.Overlaps)
+}
