@@ -228,6 +228,17 @@ func (s *simulation) finishRestore() error {
 		return fmt.Errorf("before the waiver: %w", err)
 	}
 	s.mirror.batchesBeforeWaivers = s.listRestorableBatches()
+	if err := s.waiveGaps(store); err != nil {
+		return err
+	}
+	err = cmp.Or(s.checkRestoredReceipts(store, phaseWaived), s.checkAfterWaivers(store, s.checkRestoredObjects), s.checkAfterWaivers(store, s.checkRestoredStreams))
+	if err = cmp.Or(err, store.WaitUntilMirrored(ctx)); err != nil {
+		return fmt.Errorf("after the waiver: %w", err)
+	}
+	return nil
+}
+
+func (s *simulation) waiveGaps(store *client.Client) error {
 	for chainID := range uint32(len(s.registry.clusterMap.Chains)) {
 		if s.registry.clusterMap.Chains[chainID].Gap == nil {
 			continue
@@ -236,10 +247,29 @@ func (s *simulation) finishRestore() error {
 			return fmt.Errorf("waive the gap of chain %d: %w", chainID, err)
 		}
 	}
-	if err := cmp.Or(s.checkRestoredReceipts(store, phaseWaived), s.checkRestoredObjects(store), s.checkRestoredStreams(store), store.WaitUntilMirrored(ctx)); err != nil {
-		return fmt.Errorf("after the waiver: %w", err)
-	}
 	return nil
+}
+
+// checkAfterWaivers repeats the waivers and check if that was refused with data_lost, and a late upload has filled a part
+// of a declared range. The servers then end that range's waiver.
+func (s *simulation) checkAfterWaivers(store *client.Client, check func(*client.Client) error) error {
+	err := check(store)
+	if !errors.Is(err, client.ErrDataLost) || !s.hasUploadInLostRange() {
+		return err
+	}
+	s.counters["restore: waiver repeated after a late upload"]++
+	// By then every upload has arrived, and the servers have copied it.
+	s.Sleep(restoreTimeout)
+	return cmp.Or(s.waiveGaps(store), check(store))
+}
+
+func (s *simulation) hasUploadInLostRange() bool {
+	for log, batches := range s.listRestorableBatches() {
+		if projection := s.registry.projections[log]; projection != nil && len(s.registry.clusterMap.Chains[projection.Chain].ListLostRanges(log.Number).Intersect(batches)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // waiveLostRanges takes one step of `declare-lost range --waive-proof`, and returns nil once nothing is left to do.

@@ -5,6 +5,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,8 +131,9 @@ func (s *simulation) checkWriteToLostRange(store *client.Client, receipt history
 // checkRestoredObjects also requires that each listed object is found by its name, and that new names work.
 func (s *simulation) checkRestoredObjects(store *client.Client) error {
 	ctx, isListed := context.Background(), map[string]bool{}
+	var listingErr error
 	for object, err := range store.ListObjects(ctx, "load") {
-		if err == nil {
+		if listingErr = err; err == nil {
 			isListed[object.Name] = true
 			_, err = store.StatObject(ctx, object.Name)
 		}
@@ -152,7 +154,7 @@ func (s *simulation) checkRestoredObjects(store *client.Client) error {
 		if isLost && index >= s.mirror.waitedOperationCount {
 			s.counters["restore: object lost"]++
 		} else if err != nil || checksum.Compute(content.Bytes()) != o.Checksum || !isListed[o.Name] {
-			return fmt.Errorf("R27: object %q reads as %d bytes, %w, with is_listed=%t; expected those of %v", o.Name, content.Len(), err, isListed[o.Name], &o)
+			return fmt.Errorf("R27: object %q reads as %d bytes, %w, with is_listed=%t; expected those of %v", o.Name, content.Len(), cmp.Or(err, listingErr), isListed[o.Name], &o)
 		}
 	}
 	for index := range 4 {
@@ -188,8 +190,8 @@ func (s *simulation) checkRestoredStreams(store *client.Client) error {
 		}
 		if s.mirror.waitedFrames != nil {
 			s.counters["restore: stream checked"]++
-			if err := checker.checkComplete(i.prefix, s.mirror.waitedFrames[index]); err != nil {
-				return err
+			if incompleteErr := checker.checkComplete(i.prefix, s.mirror.waitedFrames[index]); incompleteErr != nil {
+				return errors.Join(incompleteErr, err)
 			}
 		}
 	}

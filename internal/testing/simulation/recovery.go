@@ -417,7 +417,7 @@ func (s *simulation) verifyReplicas(auditor *clientHost) error {
 			if result.DamagedBytes > 0 {
 				s.counters["recovery: verify found damage"]++
 			}
-			if uint64(result.UnrepairedBytes) > s.markedLosses[uint32(result.Chain)].countBytes() {
+			if result.UnrepairedBytes > s.markedLosses[uint32(result.Chain)].countBytes() {
 				return fmt.Errorf("verify left damage: %+v", result)
 			}
 		}
