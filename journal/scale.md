@@ -345,3 +345,11 @@ While other jobs saturated the machine, the start took 37 s and the closed loop 
 
 In a closed loop of mixed sizes, 20 chains took 1,224 MB/s: 1.2 times a bare chain without TLS, index or epochs. The target of 2 GB/s
 took 60 chains on the same machines. Both are medians of 3 runs.
+
+## Questions for the new append path
+
+One machine cannot answer these, because its servers share processors, one disk and a loopback without delay.
+
+1. On separate machines, does a chain beat NATS in throughput and latency? What does the persist mark gain? Does every receipt survive real power losses? Three servers and one load machine suffice.
+2. With 20 chains on 60 machines and 20,000 TLS clients, where does the time of the brief's peak go? Does it hold with a p99.9 under 250 ms through pauses, a crash and a repair, beside a stream and its follower? Does the throughput grow with the chains?
+3. With 1,000 servers and 20,000 clients, does P5 hold after a tenth of the machines fail at once, and after a power loss everywhere?
