@@ -32,6 +32,9 @@ const (
 // errStopped unwinds a listing whose caller has left its loop.
 var errStopped = errors.New("iteration was stopped")
 
+// errNotSelective ends a listing with protocol.Query.Times whose page is not protocol.ListResponse.IsSelective.
+var errNotSelective = errors.New("the page depends on objects outside the time range")
+
 // File is an entry of ListFiles.
 type File struct {
 	Name string `json:"name"`
@@ -240,7 +243,7 @@ func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map
 
 // listNames emits the union of all chains' results for query, in name order.
 func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(*record.Entry) error) error {
-	return c.runWithCurrentMap(ctx, func(m *cluster.Map) error {
+	list := func(m *cluster.Map) error {
 		listChains := func(coversAllChains bool) error {
 			var cursors []*nameCursor
 			for _, chain := range m.Chains {
@@ -260,7 +263,12 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 			}
 		}
 		return listChains(true)
-	})
+	}
+	if err := c.runWithCurrentMap(ctx, list); !errors.Is(err, errNotSelective) {
+		return err
+	}
+	query.Times = protocol.TimeSpan{}
+	return c.runWithCurrentMap(ctx, list)
 }
 
 // nameCursor pages through one chain's results for a query of names.
@@ -340,6 +348,9 @@ func (c *Client) requestPage(ctx context.Context, chainID uint32, request protoc
 	r := &listRequest{ListRequest: request}
 	_, err := c.startOperation(ctx).callChain(chainID, r)
 	reportLoss(ctx, r.response.HasUnidentifiedLoss)
+	if err == nil && !request.Query.Times.IsZero() && !r.response.IsSelective {
+		return nil, errNotSelective
+	}
 	return r.response.Entries, err
 }
 

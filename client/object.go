@@ -94,6 +94,7 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 		if err != nil {
 			return err
 		}
+		query.IsBrief, query.Times = true, settings.times.Span()
 		if query.Delimited && !settings.times.IsUnbounded() {
 			// Only its objects show whether a directory is selected.
 			query.Delimited = false

@@ -184,7 +184,7 @@ func (w *objectWatch) acceptUpdate(ctx context.Context, update *chainUpdate) err
 
 func (w *objectWatch) listInterval(ctx context.Context, chain uint32, position chainPosition) error {
 	c := w.client
-	query := protocol.Query{Kind: protocol.QueryObjects, Name: w.namePrefix, After: position.After, Interval: position.Interval, Limit: protocol.MaxQueryLimit}
+	query := protocol.Query{Kind: protocol.QueryObjects, Name: w.namePrefix, After: position.After, Interval: position.Interval, IsBrief: true, Limit: protocol.MaxQueryLimit}
 	for {
 		var entries []record.Entry
 		listPage := func(m *cluster.Map) (err error) {

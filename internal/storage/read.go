@@ -52,6 +52,9 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		return encoded, err
 	}
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.config.Chain.ListWaived}
+	if query.Kind == protocol.QueryObjects {
+		return s.listObjects(&search, builders, handle)
+	}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
 	}
@@ -64,12 +67,6 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if err := searchCatalog(handle, &search); err != nil {
 		handle.Suspect(s.newCatalogRead(handle, query, visibleLength))
 		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
-	}
-	if query.Kind == protocol.QueryObjects {
-		for _, log := range s.ListRetainedLogs() {
-			state := s.State(log)
-			search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())
-		}
 	}
 	return search.Finish()
 }

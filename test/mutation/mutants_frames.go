@@ -138,7 +138,7 @@ var _ = registerMutants([]mutant{
 		{"../client/watchobjects.go", "w.listInterval(ctx, chain, position)\n}", "nil\n}"},
 	}},
 	{"R33", "A listing ignores its interval", restartedStreams, []edit{
-		{"../client/watchobjects.go", " Interval: position.Interval, Limit", " Limit"},
+		{"../client/watchobjects.go", " Interval: position.Interval, IsBrief", " IsBrief"},
 	}},
 	{"R33", "A subscriber ignores an added chain", nameScript("TestR33SubscriberFollowsAnAddedChain"), []edit{
 		{"../client/watch.go", "\tc := s.client\n\tfor id :=", "\tif len(s.chainSignals) > 0 {\n\t\treturn\n\t}\n\tc := s.client\n\tfor id :="},

@@ -17,7 +17,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", "addWaivedGaps(&response, unreported)", "addWaivedGaps(&response, unreported[:0])"},
 	}},
 	{"R8", "An object whose index is lost is absent", nameScript("TestObjectThatIsLostWithItsIndexIsNeverAbsent"), []edit{
-		{"storage/index/search.go", "entries = append(entries, newUnreadableEntry(&run, name))", "_ = name"},
+		{"storage/index/objects.go", "entries = append(entries, newUnreadableEntry(&run, name))", "_ = name"},
 	}},
 	{"R8", "A peer's waiver overrules the row of a lost run", waiverLookupTest, []edit{
 		{"server/lookup/finder.go", "isContradicted := len(losses) > 0", "isContradicted := len(losses) < 0"},
@@ -65,7 +65,7 @@ var _ = registerMutants([]mutant{
 		{"storage/retained.go", "if err == nil && !summary.IsPartial {", "if view.IsPack || err == nil && !summary.IsPartial {"},
 	}},
 	{"R8", "A listing omits retained names", nameScript("TestR8NamesOfASegmentThatIsGoneWithItsIndexStayTaken"), []edit{
-		{"storage/read.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
+		{"storage/listing.go", "search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())", "_ = state"},
 	}},
 	{"R8", "A superseded entry hides an unreadable one", nameScript("TestR8ListingDoesNotDescribeASupersededRecordInsteadOfALostOne"), []edit{
 		{"../client/list_precedence.go", "selected.Name)\n\tif err == nil {", "selected.Name)\n\tif err != nil {\nreturn entries[0], nil\n} else if err == nil {"},

@@ -2,6 +2,7 @@
 package timerange
 
 import (
+	"math"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -16,6 +17,19 @@ func (r Range) IsUnbounded() bool { return r.Since.IsZero() && r.Until.IsZero() 
 // Contains reports whether instant is in r.
 func (r Range) Contains(instant time.Time) bool {
 	return !instant.Before(r.Since) && (r.Until.IsZero() || instant.Before(r.Until))
+}
+
+// Span returns a span that contains r, or zero if r is unbounded.
+func (r Range) Span() protocol.TimeSpan {
+	if r.IsUnbounded() {
+		return protocol.TimeSpan{}
+	}
+	// Sub saturates where UnixNano is undefined.
+	span := protocol.TimeSpan{First: int64(r.Since.Sub(time.Unix(0, 0))), Last: math.MaxInt64}
+	if !r.Until.IsZero() {
+		span.Last = int64(r.Until.Sub(time.Unix(0, 0)))
+	}
+	return span
 }
 
 // Validate fails with InvalidArgument if the bounds are reversed.

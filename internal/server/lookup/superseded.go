@@ -26,6 +26,18 @@ func (f *Finder) findSupersedable(history *cluster.History, search *Search, entr
 	return nil
 }
 
+// AreFinal reports whether the entries of a listing stand whatever other records of their names exist. One that
+// is unreadable does not, because a peer that has its index may have omitted it.
+func (f *Finder) AreFinal(history *cluster.History, entries []record.Entry) bool {
+	chain := f.Topology.Snapshot().Chain
+	for index := range entries {
+		if entries[index].IsUnreadable() || waiver.MayBeSuperseded(chain, history, &entries[index].Location) {
+			return false
+		}
+	}
+	return true
+}
+
 // coversLaterRecords reports whether response has every record after location, apart from the unknown ones of a waived loss.
 func coversLaterRecords(response *protocol.LookupResponse, provisional []cluster.Seal, location *record.Location) bool {
 	hasLaterGap := func(gap protocol.LogRanges) bool {

@@ -36,6 +36,7 @@ type Epochs interface {
 type Finder interface {
 	FindGap() *cluster.Gap
 	FindCurrent(view *epoch.View, search lookup.Search) (lookup.Result, error)
+	AreFinal(history *cluster.History, entries []record.Entry) bool
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadCached(view *epoch.View, name string, offset uint64, destination []byte) (isFilled bool)
 	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error)

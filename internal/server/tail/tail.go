@@ -251,6 +251,7 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 			page.Entries = []record.Entry{{Record: record.Record{Name: list.Query.Name}}}
 		}
 		response := protocol.ListResponse{Entries: page.Entries, HasUnidentifiedLoss: page.HasUnidentifiedLoss && list.AcceptsUnidentifiedLoss}
+		response.IsSelective = !list.Query.Times.IsZero() && t.Finder.AreFinal(view.History, page.Entries)
 		request.Reply(response.Append(nil), nil)
 		return nil
 	})

@@ -18,6 +18,8 @@ type Catalog interface {
 	Insert(rows iter.Seq2[[]byte, []byte]) error
 	// NewIterator returns a view that has at least the completed insertions.
 	NewIterator() (index.Iterator, error)
+	// NewObjectIterator is NewIterator for the rows of selection. Only SeekGE and Next may move it.
+	NewObjectIterator(selection *index.ObjectSelection) (index.Iterator, error)
 	Sync() error
 	Close() error
 }

@@ -69,6 +69,11 @@ func (h *Handle) Release() {
 // NewIterator is that of Catalog. The caller passes a read that fails to Suspect.
 func (h *Handle) NewIterator() (index.Iterator, error) { return h.catalog.NewIterator() }
 
+// NewObjectIterator is that of Catalog.
+func (h *Handle) NewObjectIterator(selection *index.ObjectSelection) (index.Iterator, error) {
+	return h.catalog.NewObjectIterator(selection)
+}
+
 // Insert is that of Catalog. An error can fail h, and rows may then still be in use.
 func (h *Handle) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	if h.IsFailed() {

@@ -5,6 +5,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Extent is an indexed log range and the file that stores it. Table.mutex guards its fields. Range grows while it is open.
@@ -35,12 +36,17 @@ type Extent struct {
 	needsRestoredIndex bool
 	// isIndexSuspect is set when a read of the index file or of the pack fails, until that was examined.
 	isIndexSuspect bool
+	// isDescribed is true if the catalog has the descriptions of all objects. objectTimes then covers their times.
+	// isDescriptionDue requests an attempt of describeExtents.
+	isDescribed, isDescriptionDue bool
+	objectTimes                   protocol.TimeSpan
 
 	// rowDigest is PartialPack.Digest.
 	rowDigest *cluster.RowDigest
 	// unrepairableBlocks holds the ranges of a pack's file that the latest repair left invalid. It is
 	// emptied when another block is found to be invalid. It only decides when the next repair is due.
-	unrepairableBlocks rangeset.Set
+	// It is a pointer, or nil, because a full server has 350,000 extents.
+	unrepairableBlocks *rangeset.Set
 	// restoreNumber is Table.restoreCount after the latest replacement of segment, or 0.
 	restoreNumber uint64
 	// packFileBytes is the size that the header of a pack states, or 0 before the scrubber has read that.
@@ -142,6 +148,18 @@ func (e *Extent) AddSpan(found segment.Span) {
 
 // Slice returns the file and the range of e, which is locked or in no table.
 func (e *Extent) Slice() segment.Slice { return segment.Slice{Range: e.Range, Segment: e.segment} }
+
+// takeDescriptions accompanies the insertion of the rows of summary, which is described.
+func (e *Extent) takeDescriptions(summary *index.Summary) {
+	e.isDescribed, e.objectTimes = summary.IsDescribed, summary.ObjectTimes
+}
+
+func (e *Extent) listUnrepairableBlocks() rangeset.Set {
+	if e.unrepairableBlocks == nil {
+		return nil
+	}
+	return *e.unrepairableBlocks
+}
 
 func (e *Extent) isPartial() bool { return e.rows != rowsComplete }
 

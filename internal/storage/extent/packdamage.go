@@ -84,19 +84,19 @@ func (t *Table) VerifyPackStep(view View, blocks rangeset.Range) (fileBytes uint
 func (t *Table) NoteInvalidBlocks(view View, invalid rangeset.Set) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(invalid.Subtract(view.Extent.unrepairableBlocks)) > 0 {
+	if len(invalid.Subtract(view.Extent.listUnrepairableBlocks())) > 0 {
 		view.Extent.unrepairableBlocks = nil
 	}
 }
 
 // RecordUnrepairableBlocks follows a repair of the locked pack e that has examined all its damage, and left invalid.
 func (t *Table) RecordUnrepairableBlocks(e *Extent, invalid rangeset.Set) {
-	t.withMutex(func() { e.unrepairableBlocks = invalid })
+	t.withMutex(func() { e.unrepairableBlocks = &invalid })
 }
 
 // NarrowUnrepairableBlocks follows a repair of the locked pack e after which only invalid may still be so.
 func (t *Table) NarrowUnrepairableBlocks(e *Extent, invalid rangeset.Set) {
-	t.withMutex(func() { e.unrepairableBlocks = e.unrepairableBlocks.Intersect(invalid) })
+	t.withMutex(func() { e.unrepairableBlocks = new(e.listUnrepairableBlocks().Intersect(invalid)) })
 }
 
 // MarkIndexRestored follows the recovery of the header of the locked pack e.

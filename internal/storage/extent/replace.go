@@ -28,8 +28,14 @@ func (t *Table) Replace(removed, added []Summarized) (err error) {
 		return catalog.ErrNotReady
 	}
 	defer handle.Release()
+	var removedSummaries []*index.Summary
+	for _, e := range removed {
+		removedSummaries = append(removedSummaries, e.Summary)
+	}
 	for _, e := range added {
 		t.readDueStamp(e.Extent)
+		e.Summary.Describe(removedSummaries...)
+		e.takeDescriptions(e.Summary)
 	}
 	var table *logTable
 	var addedKeys, addedValues [][]byte
@@ -63,7 +69,7 @@ func (t *Table) Replace(removed, added []Summarized) (err error) {
 			isRunning = isRunning && yield(key, addedValues[position])
 		}
 		for _, e := range added {
-			e.Summary.Rows()(func(key, value []byte) bool {
+			e.Summary.CatalogRows()(func(key, value []byte) bool {
 				isRunning = isRunning && yield(key, value)
 				return isRunning
 			})

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // extentTable is the first byte of the catalog keys of extents.
@@ -27,7 +28,7 @@ func encodeExtentKey(e *Extent) []byte {
 func encodeExtentRow(e *Extent, watermark uint64) (key, value []byte) {
 	// Earlier releases set these for an extent that was all of its file, and for a list of lost blocks.
 	const isWholeFile, hasBlockList = false, false
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial(), hasBlockList, e.rowDigest != nil)
+	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial(), hasBlockList, e.rowDigest != nil, e.isDescribed)
 	for _, field := range [...]uint64{e.End, e.segment.Start, e.segment.ID, watermark} {
 		value = codec.AppendVarint(value, field)
 	}
@@ -36,6 +37,10 @@ func encodeExtentRow(e *Extent, watermark uint64) (key, value []byte) {
 	}
 	if e.rowDigest != nil {
 		value = codec.AppendString(codec.AppendVarint(value, e.rowDigest.RowCount), e.rowDigest.SHA256)
+	}
+	// An earlier release refuses the flag of these fields, and rebuilds the catalog.
+	if e.isDescribed {
+		value = codec.AppendUint64(codec.AppendUint64(value, uint64(e.objectTimes.First)), uint64(e.objectTimes.Last))
 	}
 	for _, r := range e.damaged {
 		value = codec.AppendVarint(codec.AppendVarint(value, r.Start), r.End)
@@ -52,7 +57,7 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
 	var isInPack, isPartial, hasBlockList, hasRowDigest bool
-	decoder.ReadFlags(new(bool), &isInPack, &e.isPack, &isPartial, &hasBlockList, &hasRowDigest)
+	decoder.ReadFlags(new(bool), &isInPack, &e.isPack, &isPartial, &hasBlockList, &hasRowDigest, &e.isDescribed)
 	if isPartial {
 		e.rows = rowsOutdated
 	}
@@ -72,6 +77,9 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	}
 	if hasRowDigest {
 		e.rowDigest = &cluster.RowDigest{RowCount: decoder.ReadVarint(), SHA256: decoder.ReadString()}
+	}
+	if e.isDescribed {
+		e.objectTimes = protocol.TimeSpan{First: int64(decoder.ReadUint64()), Last: int64(decoder.ReadUint64())}
 	}
 	for len(decoder.Remaining()) > 0 {
 		e.damaged = e.damaged.Add(readRange())
@@ -116,6 +124,7 @@ func (t *Table) insertRows(handle *catalog.Handle, e *Extent, summary *index.Sum
 	var watermark uint64
 	if summary != nil {
 		watermark = summary.Watermark
+		summary.Describe()
 	}
 	if err := t.invalidateRowDigest(handle, e, summary); err != nil {
 		return err
@@ -125,13 +134,14 @@ func (t *Table) insertRows(handle *catalog.Handle, e *Extent, summary *index.Sum
 		recorded := *e
 		if summary != nil {
 			recorded.rows = findRowState(summary)
+			recorded.takeDescriptions(summary)
 		}
 		key, value = encodeExtentRow(&recorded, max(watermark, t.logs[e.segment.Log].RecordedWatermark))
 		stampKey, stampValue = encodeStampRow(e)
 	})
 	err := handle.Insert(func(yield func(key, value []byte) bool) {
 		if yield(key, value) && yield(stampKey, stampValue) && summary != nil {
-			summary.Rows()(yield)
+			summary.CatalogRows()(yield)
 		}
 	})
 	if err != nil {
@@ -143,6 +153,12 @@ func (t *Table) insertRows(handle *catalog.Handle, e *Extent, summary *index.Sum
 	if table := t.logs[e.segment.Log]; summary != nil && e.isPack && table.findExtent(e.Start) == e {
 		e.rows = findRowState(summary)
 		table.updatePartial(e)
+	}
+	if summary != nil {
+		e.takeDescriptions(summary)
+	}
+	if t.contains(e) {
+		t.noteDescriptions(e)
 	}
 	return nil
 }

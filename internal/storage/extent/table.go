@@ -87,6 +87,10 @@ type Table struct {
 	receivedPacks []segment.Segment
 	// trimming has the segments that a task trims.
 	trimming map[segment.Segment]bool
+	// isDescribing is true while describeExtents runs.
+	isDescribing bool
+	// objectTimes is the result of listObjectTimes, or nil after a change.
+	objectTimes []extentTimes
 }
 
 // NewTable returns an empty table, and the writer whose segments become its extents. It does no I/O.
@@ -147,6 +151,7 @@ func (t *Table) insertExtent(e *Extent, watermark uint64) {
 	}
 	l.extents = slices.Insert(l.extents, len(l.extents)-len(l.listExtentsFrom(e.Start)), e)
 	l.addCoverage(e, watermark)
+	t.noteDescriptions(e)
 	t.reportChange(e)
 }
 

@@ -37,7 +37,7 @@ func (t *Table) newView(e *Extent) View {
 		Slice:  segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable(), Boundaries: t},
 		Extent: e, Marked: e.damaged, Builder: e.builder, LatestAttempt: e.latestAttempt, RestoreNumber: e.restoreNumber,
 		IsPack: e.isPack, IsOpen: e.access == accessOpen, IsPartial: e.isPartial(), NeedsRestoredIndex: e.needsRestoredIndex,
-		HasUnrepairableBlocks: len(e.unrepairableBlocks) > 0,
+		HasUnrepairableBlocks: len(e.listUnrepairableBlocks()) > 0,
 	}
 }
 

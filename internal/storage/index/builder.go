@@ -46,16 +46,8 @@ type memoryRun struct {
 type nameTable struct {
 	runs map[string][]*memoryRun
 	// Only listings need the order, so they sort newNames into sortedNames.
-	sortedNames, newNames []string
-}
-
-func (t *nameTable) sortNames() []string {
-	if len(t.newNames) > 0 {
-		t.sortedNames = append(t.sortedNames, t.newNames...)
-		t.newNames = nil
-		slices.Sort(t.sortedNames)
-	}
-	return t.sortedNames
+	sortedNames []sortedName
+	newNames    []string
 }
 
 // writerRequests holds the requests that a writer may still retry.
@@ -148,7 +140,7 @@ func (b *Builder) selectRun(entry *record.Entry) *memoryRun {
 	b.runs = append(b.runs, run)
 	if isNamed {
 		names := &b.tables[table]
-		if len(siblings) == 0 {
+		if len(siblings) == 0 || table == tableObjects {
 			names.newNames = append(names.newNames, entry.Name)
 		}
 		names.runs[entry.Name] = slices.Insert(siblings, searchEndAfter(siblings, run.Range.End), run)
@@ -187,14 +179,6 @@ func (b *Builder) lock(query *protocol.Query) (unlock func()) {
 	}
 	b.mutex.RLock()
 	return b.mutex.RUnlock
-}
-
-func (b *Builder) seekName(table table, from string) (string, bool) {
-	names := b.tables[table].sortNames()
-	if position, _ := slices.BinarySearch(names, from); position < len(names) {
-		return names[position], true
-	}
-	return "", false
 }
 
 func (b *Builder) visitRuns(table table, name string, offset uint64, visit func(Run) bool) {

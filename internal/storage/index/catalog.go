@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/codec"
@@ -87,6 +88,17 @@ type Iterator interface {
 type catalogSource struct {
 	rows Iterator
 	err  error
+	// Unless bound is empty, rows is on the first row whose key is at least bound. key is a buffer.
+	bound, key []byte
+}
+
+// seek is SeekGE. A listing mostly asks for the row that rows is on, and a seek would visit every level of the catalog.
+func (c *catalogSource) seek(key []byte) bool {
+	if len(c.bound) > 0 && bytes.Compare(c.bound, key) <= 0 && bytes.Compare(key, c.rows.Key()) <= 0 {
+		return true
+	}
+	c.bound = c.bound[:0]
+	return c.rows.SeekGE(key)
 }
 
 // check records the failure of a move, which a later seek would clear.
@@ -97,29 +109,36 @@ func (c *catalogSource) check(isValid bool) bool {
 	return isValid && c.err == nil
 }
 
-func (c *catalogSource) visitRows(prefix []byte, isValid bool, move func(Iterator) bool, visit func(Run) bool) {
+// visitRows reports whether it has ended on a row without prefix.
+func (c *catalogSource) visitRows(prefix []byte, isValid bool, move func(Iterator) bool, visit func(Run) bool) (isOnOtherRow bool) {
+	c.bound = c.bound[:0]
 	for ; c.check(isValid) && bytes.HasPrefix(c.rows.Key(), prefix); isValid = move(c.rows) {
 		var run Run
-		if run, c.err = decodeDescriptor(c.rows.Value()); c.err != nil || !visit(run) {
-			return
+		if run, c.err = decodeCatalogValue(c.rows.Value()); c.err != nil || !visit(run) {
+			return false
 		}
 	}
+	return isValid && c.err == nil
 }
 
-func (c *catalogSource) seekName(table table, from string) (string, bool) {
-	if !c.check(c.rows.SeekGE(encodeNameBound(table, from))) {
+func (c *catalogSource) seekName(table table, from string, _ protocol.TimeSpan) (string, bool) {
+	c.key = appendNameBound(c.key[:0], table, from)
+	if !c.check(c.seek(c.key)) {
 		return "", false
 	}
+	c.bound = append(c.bound[:0], c.key...)
 	return decodeName(table, c.rows.Key())
 }
 
-// encodeNameBound returns the lowest key of table whose name is at least from.
-func encodeNameBound(table table, from string) []byte {
+// appendNameBound appends the lowest key of table whose name is at least from.
+func appendNameBound(key []byte, table table, from string) []byte {
 	// A name is followed by a zero byte, so a bound that contains one needs a larger byte.
-	if before, _, hasZero := strings.Cut(from, "\x00"); hasZero {
-		from = before + "\x01"
+	before, _, hasZero := strings.Cut(from, "\x00")
+	key = append(append(key, byte(table)), before...)
+	if hasZero {
+		return append(key, 1)
 	}
-	return append([]byte{byte(table)}, from...)
+	return key
 }
 
 func decodeName(table table, key []byte) (_ string, isInTable bool) {
@@ -131,8 +150,12 @@ func decodeName(table table, key []byte) (_ string, isInTable bool) {
 }
 
 func (c *catalogSource) visitRuns(table table, name string, offset uint64, visit func(Run) bool) {
-	prefix := appendNameKey(make([]byte, 0, len(name)+10), table, name)
-	c.visitRows(prefix, c.rows.SeekGE(binary.BigEndian.AppendUint64(prefix, offset+1)), Iterator.Next, visit)
+	c.key = binary.BigEndian.AppendUint64(appendNameKey(slices.Grow(c.key[:0], len(name)+10), table, name), offset+1)
+	prefix := c.key[:len(c.key)-8]
+	isListing := len(c.bound) > 0
+	if c.visitRows(prefix, c.seek(c.key), Iterator.Next, visit) && isListing {
+		c.bound = append(append(c.bound, prefix[:len(prefix)-1]...), 1)
+	}
 }
 
 func (c *catalogSource) visitChunkRunsBackward(name string, visit func(Run) bool) {

@@ -37,5 +37,7 @@
 // row holds its file range, its first and last batch, and its position and checksum in the
 // index file. An extent's row is inserted atomically with its runs, and is the record of what
 // the catalog covers. A run of a pack has the pack's length at the end of its ID and of its value.
+// In the catalog, the value of an object's row may continue with a description: a zero byte unless the run
+// is in a pack, the version 1 (1), and the record's attributes.
 // Rows are deleted only when others take over their range: lookups skip records beyond an epoch's sealed length.
 package index

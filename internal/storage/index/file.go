@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -33,8 +34,14 @@ type Summary struct {
 	Watermark uint64
 	// IsPartial is true if damage to a pack has destroyed records that the rows do not show.
 	IsPartial bool
+	// IsDescribed is true if Describe has found every object of the extent. ObjectTimes then covers them.
+	IsDescribed bool
+	ObjectTimes protocol.TimeSpan
 
-	rows []byte
+	// file is the index file that has rows, or nil for a pack.
+	rows, file []byte
+	// descriptions is nil before Describe. It then has an element for each row of an object, which is nil if unknown.
+	descriptions [][]byte
 }
 
 // Rows yields the catalog's keys and values, which share memory with the index file.
@@ -145,6 +152,6 @@ func DecodeSummary(data []byte, log cluster.EpochID, r rangeset.Range) (*Summary
 	case summary.Log != log || summary.Range != r:
 		return nil, fmt.Errorf("%w: header names log %v range %v, expected log %v range %v", ErrCorrupt, summary.Log, summary.Range, log, r)
 	}
-	summary.rows = data[summaryOffset:summaryEnd]
+	summary.rows, summary.file = data[summaryOffset:summaryEnd], data
 	return summary, nil
 }

@@ -3,8 +3,6 @@ package index
 import (
 	"errors"
 
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -19,7 +17,7 @@ var ErrRunOmitted = errors.New("the run is omitted")
 
 // newUnreadableEntry returns an entry with what the row of run says about the position of its last record.
 func newUnreadableEntry(run *Run, name string) record.Entry {
-	lastBlock := rangeset.Range{Start: run.LastBatchEnd - batch.Alignment, End: run.LastBatchEnd}
+	lastBlock := run.locateLastBlock()
 	return record.Entry{Record: record.Record{Kind: record.KindObject, Name: name}, Location: record.Location{Log: run.Log, Batch: lastBlock, Position: lastBlock.Start}}
 }
 

@@ -29,14 +29,14 @@ func CollectPackRows(rows Iterator, log cluster.EpochID, packRange rangeset.Rang
 			break
 		}
 		scanLimit--
-		run, err := decodeDescriptor(rows.Value())
+		run, err := decodeCatalogValue(rows.Value())
 		if err != nil {
 			return PackRows{}, err
 		}
 		if !run.isOfPack(log, packRange) {
 			continue
 		}
-		found.Encoded = append(found.Encoded, appendEncodedRow(nil, rows.Key(), rows.Value()))
+		found.Encoded = append(found.Encoded, appendEncodedRow(nil, rows.Key(), run.appendDescriptor(nil)))
 		found.RunsEnd = max(found.RunsEnd, run.Offset+run.Length)
 		if table(rows.Key()[0]).hasPayloads() {
 			found.RunsEnd = max(found.RunsEnd, run.LocatePayload(run.Range.End))

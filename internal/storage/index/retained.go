@@ -30,7 +30,7 @@ func CollectRetainedNames(rows Iterator, isDropped func(key []byte, run *Run) bo
 	// The earlier tables have byte ranges, to which no waiver applies.
 	for isValid := rows.SeekGE([]byte{byte(tableObjects)}); isValid && rows.Key()[0] < FirstUnusedTable; isValid = rows.Next() {
 		key := rows.Key()
-		run, err := decodeDescriptor(rows.Value())
+		run, err := decodeCatalogValue(rows.Value())
 		if err != nil {
 			return nil, err
 		}
@@ -116,8 +116,8 @@ func (r *RetainedNames) listFrom(key []byte) []protocol.RetainedName {
 	return r.List()[first:]
 }
 
-func (r *RetainedNames) seekName(table table, from string) (string, bool) {
-	names := r.listFrom(encodeNameBound(table, from))
+func (r *RetainedNames) seekName(table table, from string, _ protocol.TimeSpan) (string, bool) {
+	names := r.listFrom(appendNameBound(nil, table, from))
 	if len(names) == 0 {
 		return "", false
 	}
@@ -127,11 +127,11 @@ func (r *RetainedNames) seekName(table table, from string) (string, bool) {
 // AddRetainedNames follows the other sources of a listing of objects. It adds an unreadable
 // entry for each of names, those of log, whose record is visible and outside identified.
 func (s *Search) AddRetainedNames(names *RetainedNames, log cluster.EpochID, identified rangeset.Set) {
-	s.addNames(names.seekName, tableObjects, func(name string) []record.Entry {
+	s.addNames(names.seekName, tableObjects, func(entries []record.Entry, name string) []record.Entry {
 		missing := names.locateKey(appendNameKey(nil, tableObjects, name)).Intersect(identified.Gaps(rangeset.Range{End: s.VisibleLength(log)}))
-		if len(missing) == 0 || !s.Query.Interval.ContainsBatch(log, missing[0].End) || slices.ContainsFunc(s.entries, func(entry record.Entry) bool { return entry.Name == name && entry.Location.Log == log }) {
-			return nil
+		if len(missing) == 0 || !s.Query.Interval.ContainsBatch(log, missing[0].End) || slices.ContainsFunc(entries, func(entry record.Entry) bool { return entry.Name == name && entry.Location.Log == log }) {
+			return entries
 		}
-		return []record.Entry{newUnreadableEntry(&Run{Log: log, LastBatchEnd: missing[0].End}, name)}
+		return append(entries, newUnreadableEntry(&Run{Log: log, LastBatchEnd: missing[0].End}, name))
 	})
 }

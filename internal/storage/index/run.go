@@ -32,6 +32,8 @@ type Run struct {
 
 	// data is the encoded run if it is in RAM.
 	data []byte
+	// description is nil unless the run is from a catalog row that has one. It is valid until the iterator moves.
+	description []byte
 }
 
 func (r *Run) appendDescriptor(data []byte) []byte {
@@ -53,8 +55,11 @@ func (r *Run) appendPackLength(data []byte) []byte {
 }
 
 func decodeDescriptor(data []byte) (Run, error) {
-	var r Run
 	decoder := codec.NewDecoder(data)
+	return readDescriptor(decoder), decoder.Finish()
+}
+
+func readDescriptor(decoder *codec.Decoder) (r Run) {
 	r.Log.Number, r.ExtentStart, r.Range.Start = decoder.ReadVarint(), decoder.ReadVarint()*batch.Alignment, decoder.ReadVarint()
 	r.Range.End = r.Range.Start + decoder.ReadVarint()
 	r.FirstBatchEnd = r.ExtentStart + decoder.ReadVarint()*batch.Alignment
@@ -63,9 +68,16 @@ func decodeDescriptor(data []byte) (Run, error) {
 	r.Log.Checksum = decoder.ReadUint64()
 	r.Checksum = checksum.Sum(decoder.ReadUint64())
 	if len(decoder.Remaining()) > 0 {
-		r.PackEnd = r.ExtentStart + decoder.ReadVarint()*batch.Alignment
+		if length := decoder.ReadVarint() * batch.Alignment; length > 0 {
+			r.PackEnd = r.ExtentStart + length
+		}
 	}
-	return r, decoder.Finish()
+	return r
+}
+
+// locateLastBlock returns the log range that is all that a row says about the batch of the last record.
+func (r *Run) locateLastBlock() rangeset.Range {
+	return rangeset.Range{Start: r.LastBatchEnd - batch.Alignment, End: r.LastBatchEnd}
 }
 
 func appendRunHeader(data []byte, first *record.Entry) []byte {

@@ -18,8 +18,8 @@ import (
 // source finds runs in one Builder or in the catalog. A visit ends when the
 // callback returns false.
 type source interface {
-	// seekName returns the lowest name that is at least from.
-	seekName(table table, from string) (string, bool)
+	// seekName returns the lowest name that is at least from. Unless times is zero, it may pass over objects outside it.
+	seekName(table table, from string, times protocol.TimeSpan) (string, bool)
 	// visitRuns visits the runs of name that end after offset, ordered by their end.
 	visitRuns(table table, name string, offset uint64, visit func(Run) bool)
 	visitChunkRunsBackward(name string, visit func(Run) bool)
@@ -38,11 +38,20 @@ type Search struct {
 	// ListWaived, unless nil, returns the lost ranges of a log whose proof was waived. The name, key or
 	// range of a record there may have been written again. The record then yields to that write, should a copy turn up.
 	ListWaived func(epochNumber uint64) rangeset.Set
+	// ListDamaged returns the ranges of a log that are known to be damaged. If it is nil, no description is used.
+	ListDamaged func(cluster.EpochID) rangeset.Set
+	// Selection is that of the catalog's iterator, or nil.
+	Selection *ObjectSelection
 
 	entries []record.Entry
 	err     error
 	// lostRunErr is the latest error that deferLostRun has taken from err.
 	lostRunErr error
+	// lastName, unless empty, ends a full page of one source, so the result has no later name.
+	lastName        string
+	omittedRowCount int
+	// doubtfulRanges caches the results of ListDamaged and ListWaived.
+	doubtfulRanges map[cluster.EpochID]rangeset.Set
 }
 
 func (s *Search) isWaived(entry record.Entry) bool {
@@ -129,10 +138,17 @@ func (s *Search) selectPage() []record.Entry {
 		}
 		isSame = hasSameName
 	case protocol.QueryObjects, protocol.QueryObject:
-		compare = func(a, b record.Entry) int { return cmp.Or(strings.Compare(a.Name, b.Name), s.comparePrecedence(a, b)) }
+		compare = func(a, b record.Entry) int {
+			if order := strings.Compare(a.Name, b.Name); order != 0 {
+				return order
+			}
+			return s.comparePrecedence(a, b)
+		}
 		isSame = hasSameName
 	}
-	slices.SortStableFunc(s.entries, compare)
+	if !slices.IsSortedFunc(s.entries, compare) {
+		slices.SortStableFunc(s.entries, compare)
+	}
 	entries := slices.CompactFunc(s.entries, isSame)
 	return entries[:min(len(entries), s.Query.Limit)]
 }
@@ -152,11 +168,11 @@ func (s *Search) addSource(from source) {
 	case protocol.QueryReservations:
 		s.addRanges(from, tableReservations)
 	case protocol.QueryObject:
-		s.entries = append(s.entries, s.findObjects(from, query.Name)...)
+		s.entries = s.appendObjects(s.entries, from, query.Name)
 	case protocol.QueryFiles:
-		s.addNames(from.seekName, tableChunks, func(name string) []record.Entry { return s.findFileLength(from, name) })
+		s.addNames(from.seekName, tableChunks, func(entries []record.Entry, name string) []record.Entry { return s.appendFile(entries, from, name) })
 	case protocol.QueryObjects:
-		s.addNames(from.seekName, tableObjects, func(name string) []record.Entry { return s.findObjects(from, name) })
+		s.addNames(from.seekName, tableObjects, func(entries []record.Entry, name string) []record.Entry { return s.appendObjects(entries, from, name) })
 	case protocol.QueryRequest:
 		s.addRequests(from)
 	default:
@@ -230,21 +246,7 @@ func (s *Search) addRanges(from source, table table) {
 	})
 }
 
-func (s *Search) findObjects(from source, name string) (entries []record.Entry) {
-	from.visitRuns(tableObjects, name, 0, func(run Run) bool {
-		if !s.Query.Interval.ContainsBatch(run.Log, run.LastBatchEnd) {
-			return true
-		}
-		entries = s.appendVisible(entries, &run, everyOffset)
-		if s.deferLostRun() {
-			entries = append(entries, newUnreadableEntry(&run, name))
-		}
-		return s.err == nil
-	})
-	return entries
-}
-
-func (s *Search) findFileLength(from source, name string) []record.Entry {
+func (s *Search) appendFile(entries []record.Entry, from source, name string) []record.Entry {
 	var length uint64
 	from.visitChunkRunsBackward(name, func(run Run) bool {
 		if run.LastBatchEnd <= s.VisibleLength(run.Log) {
@@ -257,37 +259,54 @@ func (s *Search) findFileLength(from source, name string) []record.Entry {
 		return s.err == nil
 	})
 	if length == 0 {
-		return nil
+		return entries
 	}
-	return []record.Entry{{Record: record.Record{Name: name, Length: length}}}
+	return append(entries, record.Entry{Record: record.Record{Name: name, Length: length}})
 }
+
+// A name that is extended by afterName precedes all later names, and a directory that
+// is extended by afterDirectory follows all of its names. No UTF-8 name contains the byte 0xff.
+const afterName, afterDirectory = "\x00", "\xff"
+
+// A page that has reached likelyFullPageCount names gets its memory at once.
+const likelyFullPageCount = 128
 
 // addNames lists one page. It seeks past each name and each directory, so its cost
 // does not depend on how many runs or names those have.
-func (s *Search) addNames(seekName func(table, string) (string, bool), table table, find func(name string) []record.Entry) {
-	// No UTF-8 name contains the byte 0xff.
-	const afterName, afterDirectory = "\x00", "\xff"
+func (s *Search) addNames(seekName func(table, string, protocol.TimeSpan) (string, bool), table table, appendEntries func(entries []record.Entry, name string) []record.Entry) {
 	query := &s.Query
 	isDelimited := query.Delimited && table == tableObjects
+	var times protocol.TimeSpan
+	if table == tableObjects {
+		times = query.Times
+	}
 	cursor := max(query.After+afterName, query.Name)
 	for count := 0; count < query.Limit && s.err == nil; {
-		name, exists := seekName(table, cursor)
-		if !exists || !strings.HasPrefix(name, query.Name) {
+		name, exists := seekName(table, cursor, times)
+		if !exists || !strings.HasPrefix(name, query.Name) || s.lastName != "" && name > s.lastName {
 			return
 		}
 		cursor = name + afterName
-		found := find(name)
-		if len(found) == 0 {
+		earlierCount := len(s.entries)
+		s.entries = appendEntries(s.entries, name)
+		if len(s.entries) == earlierCount {
 			continue
 		}
 		if slash := strings.IndexByte(name[len(query.Name):], '/'); isDelimited && slash >= 0 {
 			name = name[:len(query.Name)+slash+1]
-			found = []record.Entry{{Record: record.Record{Name: name}}}
+			s.entries = append(s.entries[:earlierCount], record.Entry{Record: record.Record{Name: name}})
 			cursor = name + afterDirectory
 		}
-		if name > query.After {
-			s.entries = append(s.entries, found...)
-			count++
+		if name <= query.After {
+			s.entries = s.entries[:earlierCount]
+			continue
+		}
+		count++
+		if count == likelyFullPageCount {
+			s.entries = slices.Grow(s.entries, query.Limit-count)
+		}
+		if count == query.Limit {
+			s.lastName = name
 		}
 	}
 }

@@ -27,6 +27,9 @@ type Header struct {
 // FileBytes returns the size of the pack's file.
 func (h Header) FileBytes() uint64 { return LocateBlocks(rangeset.Range{End: h.contentEnd}).End }
 
+// RunsEnd returns the position after the last run and its payloads.
+func (h Header) RunsEnd() uint64 { return h.tableStart }
+
 func (h Header) encode(id ID) []byte {
 	data := id.appendTo([]byte(magicAndVersion))
 	for _, field := range [...]uint64{h.Watermark, h.tableStart, h.directoryStart, h.summaryStart, h.contentEnd} {

@@ -89,6 +89,17 @@ func (c *database) NewIterator() (index.Iterator, error) {
 	return &iterator{rows: c.rows}, nil
 }
 
+// NewObjectIterator omits every row that it may, so that tests find a selection that is too small.
+func (c *database) NewObjectIterator(selection *index.ObjectSelection) (index.Iterator, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	limit := selection.KeyLimit()
+	return &iterator{rows: slices.DeleteFunc(slices.Clone(c.rows), func(r row) bool {
+		number, isObject := index.FindExtentNumber(r.key)
+		return !isObject || !selection.Overlaps(number, number) || compareKey(r, limit) >= 0
+	})}, nil
+}
+
 // swapDirty sets isDirty and returns the rows and its previous value.
 func (c *database) swapDirty(isDirty bool) (rows []row, wasDirty bool) {
 	c.mutex.Lock()

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -51,6 +52,11 @@ type Query struct {
 	Key       record.Digest    `json:"key,omitzero"`
 	// Interval restricts QueryObjects. Servers before cluster.StreamFormat ignore it.
 	Interval LogInterval `json:"interval,omitzero"`
+	// IsBrief lets an entry of QueryObjects have only its kind, name, range and attributes, and the last block of its batch as its location.
+	IsBrief bool `json:"brief,omitempty"`
+	// Times, unless zero, lets QueryObjects omit the records whose manifest has a time outside it, even if they supersede others.
+	// See ListResponse.IsSelective.
+	Times TimeSpan `json:"times,omitzero"`
 	// Limit is 1 to MaxQueryLimit. A result with fewer entries is the last page.
 	Limit int `json:"limit"`
 	// IsOccupancy follows from the type of the request. See NewOccupancyQuery.
@@ -84,15 +90,23 @@ type ListResponse struct {
 	Entries []record.Entry
 	// HasUnidentifiedLoss is true if the page omits the unknown records of a waived loss.
 	HasUnidentifiedLoss bool
+	// IsSelective answers a query with Times. It states that no record that this or another chain has omitted
+	// can replace an entry. Without it, as from an earlier release, the client repeats the listing without Times.
+	IsSelective bool
 }
 
-// unidentifiedLossMarker precedes the entries if HasUnidentifiedLoss. No record starts with it.
-const unidentifiedLossMarker = 0
+// These precede the entries if HasUnidentifiedLoss or IsSelective, in this order. No record starts with them.
+const unidentifiedLossMarker, selectiveMarker = 0, 0xff
 
 // Append appends the binary form of r to data: each entry's record and time.
 func (r *ListResponse) Append(data []byte) []byte {
+	const typicalEntryBytes = 160
+	data = slices.Grow(data, len(r.Entries)*typicalEntryBytes)
 	if r.HasUnidentifiedLoss {
 		data = append(data, unidentifiedLossMarker)
+	}
+	if r.IsSelective {
+		data = append(data, selectiveMarker)
 	}
 	for _, entry := range r.Entries {
 		entry.Kind = max(entry.Kind, record.KindAppend) // A file or a directory has no kind.
@@ -104,6 +118,7 @@ func (r *ListResponse) Append(data []byte) []byte {
 // Decode reads the binary form into r.
 func (r *ListResponse) Decode(body []byte) error {
 	body, r.HasUnidentifiedLoss = bytes.CutPrefix(body, []byte{unidentifiedLossMarker})
+	body, r.IsSelective = bytes.CutPrefix(body, []byte{selectiveMarker})
 	decoder := codec.NewDecoder(body)
 	for r.Entries = nil; len(decoder.Remaining()) > 0 && len(r.Entries) < MaxQueryLimit; {
 		var entry record.Entry

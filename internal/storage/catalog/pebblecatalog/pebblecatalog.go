@@ -157,6 +157,7 @@ func (c *database) openInstance(filter *errorFilter) (err error) {
 	}
 	options.Levels[0].IndexBlockSize = indexBlockBytes // The other levels inherit it.
 	enableKeyFilters(options)
+	enableExtentFilters(options)
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			err = fmt.Errorf("pebble panicked: %v", recovered)
@@ -265,11 +266,15 @@ func (i iterator) Close() error {
 }
 
 func (c *database) NewIterator() (index.Iterator, error) {
+	return c.newIterator(&pebble.IterOptions{UseL6Filters: true})
+}
+
+func (c *database) newIterator(options *pebble.IterOptions) (index.Iterator, error) {
 	c.instanceMutex.RLock()
 	err := errClosed
 	if c.db != nil {
 		var rows *pebble.Iterator
-		if rows, err = c.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err == nil {
+		if rows, err = c.db.NewIter(options); err == nil {
 			return iterator{rows, &c.instanceMutex}, nil
 		}
 	}
