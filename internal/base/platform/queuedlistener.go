@@ -55,6 +55,9 @@ type queuedConn struct {
 	slot atomic.Pointer[handshakeSlot]
 }
 
+// NetConn is like that of tls.Conn.
+func (c *queuedConn) NetConn() net.Conn { return c.socketConn }
+
 func (c *queuedConn) releaseSlot() {
 	if slot := c.slot.Swap(nil); slot != nil {
 		slot.release()

@@ -47,7 +47,7 @@ func (x *Exchange) sendRange(part ByteRange, copyRange RangeCopier) error {
 	if err != nil {
 		return err
 	}
-	return ClassifyReadError(copyRange(x, part, windowBytes))
+	return ClassifyReadError(copyRange(x.newBodyWriter(part.Length, windowBytes), part, windowBytes))
 }
 
 // sendMultipart sends a multipart/byteranges body. Its closing boundary marks it as complete.

@@ -3,10 +3,8 @@ package frontend
 // This file lets the scripts of configured origins read (journal/cors.md).
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -70,23 +68,3 @@ type statusRecorder struct {
 }
 
 func (r *statusRecorder) WriteHeader(status int) { r.status = status }
-
-// connectionState is shared by the requests of one connection, which run one at a time.
-type connectionState struct {
-	// authorizationTime is when a request last had a valid token, or needed none.
-	authorizationTime time.Time
-}
-
-type connectionStateKey struct{}
-
-func addConnectionState(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, connectionStateKey{}, &connectionState{})
-}
-
-// findConnectionState returns a new state for a request that no server of NewServer has received.
-func findConnectionState(ctx context.Context) *connectionState {
-	if state, isFound := ctx.Value(connectionStateKey{}).(*connectionState); isFound {
-		return state
-	}
-	return &connectionState{}
-}

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 )
 
 // writeAttemptCount is the number of times that a blocked write is tried within one stall timeout.
@@ -43,11 +46,15 @@ func (l stallListener) Accept() (net.Conn, error) {
 type stallConn struct {
 	*net.TCPConn
 	stallTimeout time.Duration
+
+	// mutex is held during a write, because the task that reads TLS writes alerts and key updates.
+	mutex sync.Mutex
+	// held is nil outside holdWrites and releaseWrites.
+	held *buffer.Buffer
 }
 
-// Write overrides any write deadline.
-func (c *stallConn) Write(data []byte) (writtenBytes int, err error) {
-	for idleCount := 0; idleCount <= writeAttemptCount; idleCount++ {
+func (c *stallConn) writeUnlessStalled(data []byte) (writtenBytes int, err error) {
+	for idleCount := 0; len(data) > 0 && idleCount <= writeAttemptCount; idleCount++ {
 		_ = c.SetWriteDeadline(time.Now().Add(c.stallTimeout / writeAttemptCount)) // Fails only if the write does.
 		var count int
 		count, err = c.TCPConn.Write(data[writtenBytes:])
