@@ -181,6 +181,11 @@ func (r *ObjectReader) WithoutSHA256Check() *ObjectReader {
 	return &ObjectReader{Object: r.Object, client: r.client, manifest: r.manifest, blobPrefix: r.blobPrefix, isSHA256Skipped: true}
 }
 
+// WithClient returns a reader that sends its requests through c, which must be a client of the same cluster.
+func (r *ObjectReader) WithClient(c *Client) *ObjectReader {
+	return &ObjectReader{Object: r.Object, client: c, manifest: r.manifest, blobPrefix: r.blobPrefix, isSHA256Skipped: r.isSHA256Skipped}
+}
+
 // WriteRange writes length bytes at offset to w, with parallel requests and bounded
 // memory. The range must lie within the object and may be empty. If it is
 // the whole object, the last bytes are written only after its checksum and its

@@ -15,15 +15,9 @@ import (
 // NewObjectCopier returns the source of reader's ranges. It checks only the CRC of a whole
 // object, because hashing would cost more than serving.
 func (g *Gateway) NewObjectCopier(ctx context.Context, reader *client.ObjectReader) RangeCopier {
-	owner := g.Client
-	return func(destination io.Writer, part ByteRange, windowBytes int) (err error) {
-		if owner == g.Client && g.SelectClient(part.Length) != owner {
-			owner = g.BulkClient
-			if reader, err = owner.OpenObject(ctx, reader.Name); err != nil {
-				return err
-			}
-		}
-		return reader.WithoutSHA256Check().WriteRange(ctx, destination, part.Offset, part.Length, client.BufferBytes(windowBytes))
+	reader = reader.WithoutSHA256Check()
+	return func(destination io.Writer, part ByteRange, windowBytes int) error {
+		return reader.WithClient(g.SelectClient(part.Length)).WriteRange(ctx, destination, part.Offset, part.Length, client.BufferBytes(windowBytes))
 	}
 }
 
