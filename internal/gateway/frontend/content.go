@@ -1,6 +1,9 @@
 package frontend
 
 import (
+	"bufio"
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"io"
 	"mime/multipart"
@@ -8,37 +11,42 @@ import (
 	"net/textproto"
 	"strconv"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // StoredContentType is the default type of stored bytes. No browser renders it.
 const StoredContentType = "application/octet-stream"
 
-// RangeCopier writes all of a non-empty range to destination or fails, and buffers
-// at most windowBytes.
-type RangeCopier func(destination io.Writer, part ByteRange, windowBytes int) error
+// ContentSource reads the non-empty ranges of a file or an object.
+type ContentSource struct {
+	// CopyRange writes all of part to destination or fails, and buffers at most windowBytes.
+	CopyRange func(destination io.Writer, part ByteRange, windowBytes int) error
+	// ReadRanges returns the bytes of ranges, whose lengths add up to totalBytes. It may buffer as many again.
+	ReadRanges func(ranges []client.Range, totalBytes int64) ([][]byte, error)
+}
 
 // SendContent answers with the given ranges of a representation of size bytes, or
 // with all of it if there are none.
-func (x *Exchange) SendContent(size int64, parts []ByteRange, copyRange RangeCopier) error {
+func (x *Exchange) SendContent(size int64, parts []ByteRange, source ContentSource) error {
 	x.Header.Set("Accept-Ranges", "bytes")
 	if x.Header.Get("Content-Type") == "" {
 		x.Header.Set("Content-Type", StoredContentType)
 	}
 	switch len(parts) {
 	case 0:
-		return x.sendRange(ByteRange{0, size}, copyRange)
+		return x.sendRange(ByteRange{0, size}, source)
 	case 1:
 		x.Status = http.StatusPartialContent
 		x.Header.Set("Content-Range", parts[0].formatContentRange(size))
-		return x.sendRange(parts[0], copyRange)
+		return x.sendRange(parts[0], source)
 	default:
 		x.Status = http.StatusPartialContent
-		return x.sendMultipart(size, parts, copyRange)
+		return x.sendMultipart(size, parts, source)
 	}
 }
 
-func (x *Exchange) sendRange(part ByteRange, copyRange RangeCopier) error {
+func (x *Exchange) sendRange(part ByteRange, source ContentSource) error {
 	x.Header.Set("Content-Length", strconv.FormatInt(part.Length, 10))
 	if x.Request.Method == http.MethodHead || part.Length == 0 {
 		return nil
@@ -47,31 +55,60 @@ func (x *Exchange) sendRange(part ByteRange, copyRange RangeCopier) error {
 	if err != nil {
 		return err
 	}
-	return ClassifyReadError(copyRange(x.newBodyWriter(part.Length, windowBytes), part, windowBytes))
+	return ClassifyReadError(source.CopyRange(x.newBodyWriter(part.Length, windowBytes), part, windowBytes))
 }
 
 // sendMultipart sends a multipart/byteranges body. Its closing boundary marks it as complete.
-func (x *Exchange) sendMultipart(size int64, parts []ByteRange, copyRange RangeCopier) error {
-	body := multipart.NewWriter(x)
-	x.Header.Set("Content-Type", "multipart/byteranges; boundary="+body.Boundary())
+func (x *Exchange) sendMultipart(size int64, parts []ByteRange, source ContentSource) error {
+	boundary := rand.Text()
+	x.Header.Set("Content-Type", "multipart/byteranges; boundary="+boundary)
 	if x.Request.Method == http.MethodHead {
 		return nil
 	}
-	var largestBytes int64
+	var totalBytes int64
 	for _, part := range parts {
-		largestBytes = max(largestBytes, part.Length)
+		totalBytes += part.Length
 	}
-	windowBytes, err := x.Memory.acquireDownloadWindow(largestBytes)
+	// Half of the window is for the results of ReadRanges, and half for its responses.
+	windowBytes, err := x.Memory.acquireDownloadWindow(2 * totalBytes)
 	if err != nil {
 		return err
 	}
-	for _, part := range parts {
-		header := textproto.MIMEHeader{"Content-Type": {StoredContentType}, "Content-Range": {part.formatContentRange(size)}}
-		if err := copyRange(&lazyPart{body: body, header: header}, part, windowBytes); err != nil {
-			return ClassifyReadError(err)
-		}
+	output := bufio.NewWriterSize(x.newBodyWriter(totalBytes, windowBytes), int(min(totalBytes+framingBytes, int64(windowBytes/coalescingDivisor), maxCoalescedBytes)))
+	body := multipart.NewWriter(output)
+	_ = body.SetBoundary(boundary) // It has only letters and digits.
+	newPart := func(part ByteRange) io.Writer {
+		return &lazyPart{body: body, header: textproto.MIMEHeader{"Content-Type": {StoredContentType}, "Content-Range": {part.formatContentRange(size)}}}
 	}
-	return body.Close()
+	for len(parts) > 0 {
+		count, err := sendFirstParts(parts, source, windowBytes, newPart)
+		if err != nil {
+			return ClassifyReadError(cmp.Or(err, output.Flush()))
+		}
+		parts = parts[count:]
+	}
+	return cmp.Or(body.Close(), output.Flush())
+}
+
+// sendFirstParts sends at least one of parts, and reads those that fit into the window with one call.
+func sendFirstParts(parts []ByteRange, source ContentSource, windowBytes int, newPart func(ByteRange) io.Writer) (count int, err error) {
+	var ranges []client.Range
+	var totalBytes int64
+	for _, part := range parts {
+		if totalBytes+part.Length > int64(windowBytes/2) {
+			break
+		}
+		ranges = append(ranges, client.Range(part))
+		totalBytes += part.Length
+	}
+	if len(ranges) < 2 {
+		return 1, source.CopyRange(newPart(parts[0]), parts[0], windowBytes)
+	}
+	results, err := source.ReadRanges(ranges, totalBytes)
+	for index := 0; err == nil && index < len(results); index++ {
+		_, err = newPart(parts[index]).Write(results[index])
+	}
+	return len(ranges), err
 }
 
 // lazyPart starts a part at its first byte, so that the part's header does not

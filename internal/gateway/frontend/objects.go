@@ -12,12 +12,24 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// NewObjectCopier returns the source of reader's ranges. It checks only the CRC of a whole
+// NewObjectSource returns the source of reader's ranges. It checks only the CRC of a whole
 // object, because hashing would cost more than serving.
-func (g *Gateway) NewObjectCopier(ctx context.Context, reader *client.ObjectReader) RangeCopier {
-	reader = reader.WithoutSHA256Check()
-	return func(destination io.Writer, part ByteRange, windowBytes int) error {
-		return reader.WithClient(g.SelectClient(part.Length)).WriteRange(ctx, destination, part.Offset, part.Length, client.BufferBytes(windowBytes))
+func (g *Gateway) NewObjectSource(ctx context.Context, reader *client.ObjectReader) ContentSource {
+	small := reader.WithoutSHA256Check()
+	bulk := small.WithClient(g.BulkClient)
+	selectReader := func(sizeBytes int64) *client.ObjectReader {
+		if g.SelectClient(sizeBytes) == g.BulkClient {
+			return bulk
+		}
+		return small
+	}
+	return ContentSource{
+		CopyRange: func(destination io.Writer, part ByteRange, windowBytes int) error {
+			return selectReader(part.Length).WriteRange(ctx, destination, part.Offset, part.Length, client.BufferBytes(windowBytes))
+		},
+		ReadRanges: func(ranges []client.Range, totalBytes int64) ([][]byte, error) {
+			return selectReader(totalBytes).ReadRanges(ctx, ranges)
+		},
 	}
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -16,6 +18,8 @@ import (
 const (
 	// maxPageLength is the default and the largest number of files in one response.
 	maxPageLength = 1000
+	// checkConcurrency ranges of a request are checked at once, and so share a confirmation of the epoch.
+	checkConcurrency = 16
 )
 
 func (h *handler) appendBlob(x *exchange) error {
@@ -124,8 +128,13 @@ func (h *handler) readFile(x *exchange) error {
 		x.Status = http.StatusNotModified
 		return nil
 	}
-	return x.SendContent(size, parts, func(destination io.Writer, part frontend.ByteRange, windowBytes int) error {
-		return h.SelectClient(part.Length).ReadTo(x.Context, destination, x.Name, part.Offset, part.Length, client.BufferBytes(windowBytes))
+	return x.SendContent(size, parts, frontend.ContentSource{
+		CopyRange: func(destination io.Writer, part frontend.ByteRange, windowBytes int) error {
+			return h.SelectClient(part.Length).ReadTo(x.Context, destination, x.Name, part.Offset, part.Length, client.BufferBytes(windowBytes))
+		},
+		ReadRanges: func(ranges []client.Range, totalBytes int64) ([][]byte, error) {
+			return h.SelectClient(totalBytes).ReadRanges(x.Context, x.Name, ranges)
+		},
 	})
 }
 
@@ -134,12 +143,11 @@ func (h *handler) checkFileRanges(x *exchange, size int64, parts []frontend.Byte
 	if len(parts) == 0 {
 		parts = []frontend.ByteRange{{Length: size}}
 	}
-	for _, part := range parts {
-		if err := h.Client.CheckRange(x.Context, x.Name, part.Offset, part.Length); err != nil {
-			return err
-		}
-	}
-	return nil
+	errs := make([]error, len(parts))
+	platform.RunParallel(platform.System{}, len(parts), checkConcurrency, func(index int) {
+		errs[index] = h.Client.CheckRange(x.Context, x.Name, parts[index].Offset, parts[index].Length)
+	})
+	return cmp.Or(errs...)
 }
 
 // resolveFileRanges looks up the file's size only if the answer depends on it.

@@ -18,7 +18,7 @@ func (h *handler) statObject(x *exchange) error {
 	if err != nil {
 		return h.handleLookupError(x, err)
 	}
-	return x.sendObject(object, nil)
+	return x.sendObject(object, frontend.ContentSource{})
 }
 
 func (h *handler) getObject(x *exchange) error {
@@ -26,7 +26,7 @@ func (h *handler) getObject(x *exchange) error {
 	if err != nil {
 		return h.handleLookupError(x, err)
 	}
-	return x.sendObject(reader.Object, h.NewObjectCopier(x.Context, reader))
+	return x.sendObject(reader.Object, h.NewObjectSource(x.Context, reader))
 }
 
 // handleLookupError redirects to the directory called x.Name if no object has that
@@ -47,8 +47,8 @@ func (h *handler) handleLookupError(x *exchange, lookupError error) error {
 	return lookupError
 }
 
-// sendObject answers a GET or HEAD request. copyRange is not called for HEAD.
-func (x *exchange) sendObject(object client.Object, copyRange frontend.RangeCopier) error {
+// sendObject answers a GET or HEAD request. source is not used for HEAD.
+func (x *exchange) sendObject(object client.Object, source frontend.ContentSource) error {
 	current := x.describeObject(object)
 	isNotModified, err := frontend.CheckPreconditions(x.Request, &current)
 	if err != nil {
@@ -70,7 +70,7 @@ func (x *exchange) sendObject(object client.Object, copyRange frontend.RangeCopi
 	if !object.SHA256.IsZero() {
 		x.Header.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(object.SHA256[:])+":")
 	}
-	return x.SendContent(object.Size, parts, copyRange)
+	return x.SendContent(object.Size, parts, source)
 }
 
 // describeObject sets the response headers that identify object.

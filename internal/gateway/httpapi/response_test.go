@@ -23,14 +23,14 @@ var testObject = client.Object{Name: "a", Size: 1 << 40, Checksum: 1, Time: time
 // serveFailingObject serves testObject, and fails each range after goodBytes.
 func serveFailingObject(goodBytes int, failure error) func(*exchange) error {
 	return func(x *exchange) error {
-		return x.sendObject(testObject, func(destination io.Writer, _ frontend.ByteRange, _ int) error {
+		return x.sendObject(testObject, frontend.ContentSource{CopyRange: func(destination io.Writer, _ frontend.ByteRange, _ int) error {
 			if goodBytes > 0 {
 				if _, err := destination.Write(make([]byte, goodBytes)); err != nil {
 					return err
 				}
 			}
 			return failure
-		})
+		}, ReadRanges: func([]client.Range, int64) ([][]byte, error) { return nil, failure }})
 	}
 }
 

@@ -105,7 +105,7 @@ func (w tokenCheckingWriter) Write(data []byte) (int, error) {
 func (h *handler) copyRange(x *exchange, reader *client.ObjectReader, part frontend.ByteRange, algorithm string, store func(source *content, windowBytes int) error) error {
 	return x.relayContent(part.Length,
 		func(destination io.Writer, windowBytes int) error {
-			return h.NewObjectCopier(x.Context, reader)(destination, part, windowBytes)
+			return h.NewObjectSource(x.Context, reader).CopyRange(destination, part, windowBytes)
 		},
 		func(source io.Reader, windowBytes int) error {
 			return store(newContent(source, part.Length, objectChecksum{Algorithm: algorithm}), windowBytes)

@@ -104,7 +104,7 @@ func (h *handler) getObject(x *exchange) error {
 	if x.options["x-amz-checksum-mode"] != "" && len(parts) == 0 {
 		x.setObjectChecksum(findChecksum(reader))
 	}
-	return x.SendContent(reader.Size, parts, h.NewObjectCopier(x.Context, reader))
+	return x.SendContent(reader.Size, parts, h.NewObjectSource(x.Context, reader))
 }
 
 // selectPart returns the range of the request's partNumber. An object that was not uploaded in parts has one.
