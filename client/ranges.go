@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -114,24 +115,34 @@ func (c *Client) fillRanges(ctx context.Context, reads []rangeRead) error {
 	groups := groupRanges(reads)
 	return runParallel(ctx, c.runtime, len(groups), maxReadDepth, func(ctx context.Context, index int) error {
 		group := groups[index]
-		request := group[0].newRequest(protocol.ReadData)
-		if len(group) > 1 {
-			request.ReadRequest = protocol.ReadRequest{Mode: protocol.ReadRanges, Name: group[0].file}
-			for _, read := range group {
-				request.Ranges = append(request.Ranges, rangeset.Range{Start: read.offset, End: read.offset + read.length})
-				request.Length += read.length
-			}
-		}
-		if _, err := c.startOperation(ctx).callChain(group[0].chain, request); err != nil {
+		err := c.fillGroup(ctx, group)
+		if len(group) == 1 || !errors.Is(err, ErrInvalidArgument) {
 			return err
 		}
-		defer request.data.Release()
-		data := request.data.Bytes
-		for _, read := range group {
-			data = data[copy(read.destination, data):]
-		}
-		return nil
+		// A server of 2f5e6884 refuses protocol.ReadRanges. Any other cause recurs for a single range.
+		return runParallel(ctx, c.runtime, len(group), maxReadDepth, func(ctx context.Context, index int) error { return c.fillGroup(ctx, group[index:index+1]) })
 	})
+}
+
+// fillGroup reads the ranges of one file with one request.
+func (c *Client) fillGroup(ctx context.Context, group []rangeRead) error {
+	request := group[0].newRequest(protocol.ReadData)
+	if len(group) > 1 {
+		request.ReadRequest = protocol.ReadRequest{Mode: protocol.ReadRanges, Name: group[0].file}
+		for _, read := range group {
+			request.Ranges = append(request.Ranges, rangeset.Range{Start: read.offset, End: read.offset + read.length})
+			request.Length += read.length
+		}
+	}
+	if _, err := c.startOperation(ctx).callChain(group[0].chain, request); err != nil {
+		return err
+	}
+	defer request.data.Release()
+	data := request.data.Bytes
+	for _, read := range group {
+		data = data[copy(read.destination, data):]
+	}
+	return nil
 }
 
 // groupRanges sorts and splits reads into groups that each fit one request.
