@@ -59,3 +59,31 @@ func TestDamageIsNotProvenIfARestoreReplacesTheFileMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+// After a failed write, ext4 can return zeros for synced bytes until it is mounted again.
+func TestDamageIsNotProvenOnADiskWhoseLatestWriteFailed(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		_, log := m.startWithLog()
+		r := log.batches[0].Range()
+		m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
+		expectProof := func(expected bool) {
+			t.Helper()
+			_, copiesErr := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, r)
+			_, fragmentsErr := m.ListFragments(log.id, r, nil)
+			actual := []bool{copiesErr == nil, fragmentsErr == nil, m.CheckReadable(log.id, r) == nil, m.IsDamageProven(log.id, r)}
+			if slices.Contains(actual, !expected) {
+				m.t.Errorf("proofs of ReadCopies, ListFragments, CheckReadable and IsDamageProven = %v, expected %t for each", actual, expected)
+			}
+		}
+		m.setFault(failMatching("/data", syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite))
+		if m.Probe() == nil {
+			m.t.Fatal("Probe = nil, expected an error")
+		}
+		expectProof(false)
+		waitForBackgroundTasks()
+		expectProof(false)
+		m.clearFault()
+		waitForBackgroundTasks()
+		expectProof(true)
+	})
+}

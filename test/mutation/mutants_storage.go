@@ -43,4 +43,7 @@ var _ = registerMutants([]mutant{
 	{"R15", "A missing disk is declared lost automatically", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"storage/disk/identity.go", "return d.isNew && d.Path == known.Path", "return d.Path == known.Path"},
 	}},
+	{"R14", "A disk whose latest write failed proves damage", testID{"internal/storage", "TestDamageIsNotProvenOnADiskWhoseLatestWriteFailed"}, []edit{
+		{"storage/disk/set.go", "return d.failureCount > 0 })", "return false })"},
+	}},
 })

@@ -156,11 +156,13 @@ func (s *Set) listDisks(isSelected func(*Disk) bool) []*Disk {
 func (s *Set) ListUsable() []*Disk { return s.listDisks((*Disk).isUsable) }
 
 // ListForProof is ListUsable that also reports whether every disk was read completely and
-// works, or was declared lost. Only then does absence from these disks prove absence.
+// works, or was declared lost. Only then does absence from these disks prove absence. A disk
+// whose latest write failed does not work, since ext4 may then return zeros for synced bytes. The monitor probes it.
 func (s *Set) ListForProof() (usable []*Disk, hasAllDisks bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.filterDisks((*Disk).isUsable), s.hasAllDisks()
+	usable = s.filterDisks((*Disk).isUsable)
+	return usable, s.hasAllDisks() && !slices.ContainsFunc(usable, func(d *Disk) bool { return d.failureCount > 0 })
 }
 
 // Find returns the disk with this ID, or nil.

@@ -26,7 +26,7 @@ func (s *Service) VisitCopies(log cluster.EpochID, r rangeset.Range, visit func(
 			return fmt.Errorf("read range %v from %s: %w", r, g.Path(), err)
 		}
 	}
-	// A concurrent restore can move the only copy to a file that was not listed.
+	// A concurrent restore can move the only copy to a file that was not listed, and a concurrent write error can falsify the reads.
 	current, err := s.ListCandidateSegments(log, r)
 	if err == nil && !slices.Equal(current, segments) {
 		return fmt.Errorf("the segments of log %v changed", log)

@@ -112,7 +112,7 @@ func (s *Service) mayReach(g segment.Segment, offset uint64) (bool, error) {
 func (s *Service) ListCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment.Segment, listErr error) {
 	disks, hasAllDisks := s.config.Disks.ListForProof()
 	if !hasAllDisks {
-		listErr = errors.New("a disk is missing, failed or not read completely")
+		listErr = errors.New("a disk is missing, fails its writes or was not read completely")
 	}
 	for _, d := range disks {
 		names, err := disk.ConfirmListing(d, func() ([]string, error) { return d.FileSystem.List(segment.Segment{Disk: d, Log: log}.Directory()) })
