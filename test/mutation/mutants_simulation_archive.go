@@ -44,7 +44,7 @@ var _ = registerMutants([]mutant{
 	{"R17", "A server with a damaged pack offers no batch of a shorter file", nameScript("TestFetchFromADestroyedPackReturnsTheBatchOfAShorterLeftover"), []edit{
 		{"storage/restore/unused.go", "view.IsPack && len(damage) > 0", "false"},
 	}},
-	{"R17", "A restore ignores the other files of a peer that has the damaged pack", nameScript("TestP1DestroyedPacksAreRestoredFromDamagedLeftoversOfTheLargestBlob"), []edit{
+	{"R17", "A restore ignores the other files of a peer that has the damaged pack", testID{"internal/server/repair", "TestRestoreMergesADamagedLeftoverOfAPeerThatAnswers"}, []edit{
 		{"server/repair/fill.go", "err == nil || isRefusal", "isRefusal"},
 	}},
 })
