@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,7 +14,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -153,6 +156,39 @@ func TestListingsNeedOnlyTheCatalog(t *testing.T) {
 			m.checkListings("after a restart", true)
 		})
 	}
+}
+
+// untimedCatalog stores the rows of extents as earlier releases did. None may have damage.
+type untimedCatalog struct{ catalog.Catalog }
+
+func (c untimedCatalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
+	const flagsOffset, describedFlag, timesBytes = 17, 1 << 6, 16
+	return c.Catalog.Insert(func(yield func(key, value []byte) bool) {
+		rows(func(key, value []byte) bool {
+			if key[0] == index.FirstUnusedTable && value != nil && value[flagsOffset]&describedFlag != 0 {
+				value = slices.Clone(value[:len(value)-timesBytes])
+				value[flagsOffset] &^= describedFlag
+			}
+			return yield(key, value)
+		})
+	})
+}
+
+func TestListingByTimeCoversTheExtentsOfAnEarlierCatalog(t *testing.T) {
+	runArchiveMachine(t, 0, func(m *archiveMachine) {
+		m.useObjectLog(1)
+		openCatalog := m.config.OpenCatalog
+		m.config.OpenCatalog = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
+			opened, err := openCatalog(directory, queue, onFailure)
+			return untimedCatalog{opened}, err
+		}
+		m.writeUnarchived()
+		m.config.OpenCatalog = openCatalog
+		m.restart()
+		m.checkListings("before the background task", true)
+		waitForBackgroundTasks()
+		m.checkListings("after the background task", true)
+	})
 }
 
 func TestListingReadsTheIndexOfABatchThatIsKnownToBeDamaged(t *testing.T) {

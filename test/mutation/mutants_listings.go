@@ -14,7 +14,7 @@ var _ = registerMutants([]mutant{
 	{"R8", "A listing describes an object whose index is known to be lost", testID{"internal/storage", "TestListingReadsTheIndexOfABatchThatIsKnownToBeDamaged"}, []edit{
 		{"storage/index/objects.go", "return !slices.ContainsFunc(doubtful, run.locateLastBlock().Overlaps)", "return slices.Equal(doubtful, doubtful)"},
 	}},
-	{"R8", "A listing by time skips an extent without descriptions", catalogListingTest, []edit{
+	{"R8", "A listing by time skips an extent without descriptions", testID{"internal/storage", "TestListingByTimeCoversTheExtentsOfAnEarlierCatalog"}, []edit{
 		{"storage/extent/times.go", "if e.isDescribed {", "if true {"},
 	}},
 	{"R8", "A listing by time keeps the times of replaced extents", catalogListingTest, []edit{

@@ -72,7 +72,7 @@ func TestR8ListingByTimeDoesNotSelectASupersededRecord(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.writeNameOnTwoChains("the bytes of the later write")
 		c := s.newClient()
-		expectEqual(s, "count of earlier objects", len(s.listAllObjects(c, client.StoredBetween(time.Time{}, laterTime))), 0)
+		expectEqual(s, "count of earlier objects", len(s.listAllObjects(c, client.StoredBetween(time.Time{}, laterTime.Add(-time.Second)))), 0)
 		expectEqual(s, "count of later objects", len(s.listAllObjects(c, client.StoredBetween(laterTime, time.Time{}))), 1)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -26,7 +28,11 @@ func (s *leftoverSource) StartLogFetch(request protocol.FetchRequest) PendingFet
 
 // A peer with a destroyed pack answers with zeros, and adds only intact batches of its other files.
 func TestRestoreMergesADamagedLeftoverOfAPeerThatAnswers(t *testing.T) {
-	peer := newSource(1)
+	// A merge would restore a payload of zeros without any copy.
+	item := batch.Item{Record: record.Record{Kind: record.KindAppend, Name: "file", Length: 200 << 10}, Payload: bytes.Repeat([]byte{1}, 200<<10)}
+	item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
+	built, _ := batch.Build(batch.Header{Log: testLog}, []batch.Item{item})
+	peer := &source{data: built.Bytes}
 	runTarget(t, peer, func(m *target) {
 		m.repairLog()
 		paths := m.disks.ListFiles("/data")
@@ -37,7 +43,7 @@ func TestRestoreMergesADamagedLeftoverOfAPeerThatAnswers(t *testing.T) {
 		}
 		damaged := &leftoverSource{&memorySource{data: make([]byte, len(peer.data))}, bytes.Clone(peer.data)}
 		copy(damaged.leftover[len(peer.data)*3/4:], "damage")
-		whole := protocol.LogRange{Log: testLog, Range: peer.batches[0].Range()}
+		whole := protocol.LogRange{Log: testLog, Range: built.Range()}
 		testutil.RequireNoError(t, m.fillTarget(whole, fillMode{class: diskqueue.Repair, sources: []Source{damaged}}))
 		actual, err := m.Reader.ReadRaw(diskqueue.Repair, testLog, whole.Range)
 		if err != nil || !bytes.Equal(actual.Bytes, peer.data) {
