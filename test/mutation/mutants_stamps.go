@@ -35,7 +35,7 @@ var _ = registerMutants([]mutant{
 		{"storage/extent/filecheck.go", "err = t.markInvalidBatches(view, end)", "_ = t.markInvalidBatches(view, end)"},
 	}},
 	{"R14", "An upgrade scans no segment", testID{"internal/storage", "TestUpgradeScansTheSegments"}, []edit{
-		{"storage/extent/stamp.go", "t.withMutex(t.scheduleUpgradeScan)", ""},
+		{"storage/extent/stamp.go", "t.mutex.WithLock(t.scheduleUpgradeScan)", ""},
 	}},
 	{"R14", "An upgrade trusts the length of a segment that it has trimmed", testID{"internal/storage", "TestUpgradeOfManySegmentsScansOnlyThoseOfAnotherLength"}, []edit{
 		{"storage/extent/trim.go", "last.Extent.stampState = stampRecorded", ""},

@@ -67,9 +67,8 @@ type Archiver struct {
 	wakeup        task.Wakeup
 
 	// mutex guards the fields below, and doneBytes and memoryBytes of each job.
-	mutex sync.Mutex
-	// changed announces the progress or the end of a job, and a change of isPlanning.
-	changed platform.Condition
+	// It announces the progress or the end of a job, and a change of isPlanning.
+	mutex *platform.Monitor
 	// candidates has each log that may need the archiver, with the value of changeCount after its latest change.
 	candidates  map[cluster.EpochID]uint64
 	changeCount uint64
@@ -94,7 +93,10 @@ type logOffset struct {
 
 // New does no I/O.
 func New(config Config) *Archiver {
-	return &Archiver{Config: config, candidates: map[cluster.EpochID]uint64{}, isMisplaced: map[*extent.Extent]bool{}, retryTimes: map[logOffset]time.Time{}}
+	return &Archiver{
+		Config: config, mutex: platform.NewMonitor(config.Runtime, &sync.Mutex{}),
+		candidates: map[cluster.EpochID]uint64{}, isMisplaced: map[*extent.Extent]bool{}, retryTimes: map[logOffset]time.Time{},
+	}
 }
 
 // Start starts to pack what FindCommitted reports, if there are archive disks. It must be called once, after recovery.
@@ -102,7 +104,7 @@ func (a *Archiver) Start() {
 	if !a.Disks.HasArchive() {
 		return
 	}
-	a.withMutex(func() { a.progressTime = a.Runtime.Now() })
+	a.mutex.WithLock(func() { a.progressTime = a.Runtime.Now() })
 	a.isRunning.Store(true)
 	a.Extents.ReportAll()
 	a.Reclaimer.EnableRequests()
@@ -118,28 +120,6 @@ func (a *Archiver) Wake() {
 
 // ArchivedBytes returns the length of log that a has packed.
 func (a *Archiver) ArchivedBytes() uint64 { return a.archivedBytes.Load() }
-
-// withMutex calls action with the mutex held.
-func (a *Archiver) withMutex(action func()) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	action()
-}
-
-// update is withMutex for a change that waitUntil can observe.
-func (a *Archiver) update(change func()) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	change()
-	a.changed.Broadcast()
-}
-
-// waitUntil evaluates predicate with the mutex held until it is true or timeout elapses.
-func (a *Archiver) waitUntil(timeout time.Duration, predicate func() bool) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.changed.WaitUntil(a.Runtime, &a.mutex, timeout, predicate)
-}
 
 func (a *Archiver) run() {
 	for !a.Tasks.IsStopped() {
@@ -179,7 +159,7 @@ func (a *Archiver) startNextJob(logs []unarchivedLog) bool {
 }
 
 func (a *Archiver) setPlanning(isPlanning bool) {
-	a.update(func() { a.isPlanning = isPlanning })
+	a.mutex.Update(func() { a.isPlanning = isPlanning })
 }
 
 func (a *Archiver) recordFailure(start logOffset, err error) {
@@ -190,7 +170,7 @@ func (a *Archiver) recordFailure(start logOffset, err error) {
 }
 
 func (a *Archiver) delayRetry(start logOffset, delay time.Duration) {
-	a.withMutex(func() { a.retryTimes[start] = a.Runtime.Now().Add(delay) })
+	a.mutex.WithLock(func() { a.retryTimes[start] = a.Runtime.Now().Add(delay) })
 }
 
 func (a *Archiver) expireRetryTimes() {

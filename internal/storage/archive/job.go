@@ -91,7 +91,7 @@ func (a *Archiver) admitJob(job *archiveJob, sizeBytes, transferredBytes uint64)
 		}
 		return err != nil || job.disk != nil
 	}
-	for !a.waitUntil(archiverInterval, isDecided) {
+	for !a.mutex.WaitUntil(archiverInterval, isDecided) {
 	}
 	return err
 }
@@ -125,13 +125,13 @@ func avoidDisks(disks []*disk.Disk, isAvoided func(*disk.Disk) bool) []*disk.Dis
 func (a *Archiver) createTarget(job *archiveJob, id pack.ID, generation uint64) {
 	target := segment.NewPack(a.Runtime, job.disk, id, generation)
 	a.Reclaimer.Claim(target)
-	a.withMutex(func() { job.target = target })
+	a.mutex.WithLock(func() { job.target = target })
 }
 
 func (a *Archiver) newPackWriter(job *archiveJob) *packfile.Writer {
 	writer := a.Packs.NewWriter(diskqueue.Archive, job.target)
 	writer.OnProgress = func(sizeBytes uint64) {
-		a.update(func() { job.doneBytes += sizeBytes })
+		a.mutex.Update(func() { job.doneBytes += sizeBytes })
 		job.disk.Queue.SetArchiveUrgent(a.isArchivingUrgent())
 	}
 	return writer
@@ -148,7 +148,7 @@ func (a *Archiver) runJob(job *archiveJob, windowStart uint64, work func() error
 		if job.target.IsPack() {
 			a.Reclaimer.Release(job.target)
 		}
-		a.update(func() {
+		a.mutex.Update(func() {
 			a.jobs = slices.DeleteFunc(a.jobs, func(other *archiveJob) bool { return other == job })
 			if !a.isArchivingTo(job.disk) {
 				job.disk.Queue.SetArchiveUrgent(false)

@@ -114,10 +114,10 @@ func (a *Archiver) ComputeRepairAllowance() uint64 {
 // before then. Repair stops if that space is low, and otherwise keeps a minimum rate.
 func (a *Archiver) WaitForLogSpace() {
 	isArchiverIdle := func() bool { return a.Tasks.IsStopped() || !a.isPlanning && len(a.listActiveJobs()) == 0 }
-	a.waitUntil(maxRepairDelay, func() bool {
+	a.mutex.WaitUntil(maxRepairDelay, func() bool {
 		headroomBytes, totalBytes := a.Disks.MeasureLogSpace()
 		return isArchiverIdle() || headroomBytes >= min(totalBytes/2, 2*a.PackBytes)
 	})
-	for !a.waitUntil(archiverInterval, func() bool { return isArchiverIdle() || !a.isLogSpaceLow() }) {
+	for !a.mutex.WaitUntil(archiverInterval, func() bool { return isArchiverIdle() || !a.isLogSpaceLow() }) {
 	}
 }

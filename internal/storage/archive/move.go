@@ -79,7 +79,7 @@ func (a *Archiver) startPackMove() bool {
 func (a *Archiver) findMisplacedPack() (found extent.View) {
 	var misplaced []*extent.Extent
 	// A pack that changes from here on is listed again.
-	a.withMutex(func() {
+	a.mutex.WithLock(func() {
 		misplaced = a.misplacedPacks
 		a.misplacedPacks = nil
 		clear(a.isMisplaced)
@@ -95,7 +95,7 @@ func (a *Archiver) findMisplacedPack() (found extent.View) {
 			found = view
 		}
 	}
-	a.withMutex(func() {
+	a.mutex.WithLock(func() {
 		remaining = slices.DeleteFunc(remaining, func(e *extent.Extent) bool { return a.isMisplaced[e] })
 		for _, e := range remaining {
 			a.isMisplaced[e] = true

@@ -109,7 +109,7 @@ func (a *Archiver) startPack(w *window) error {
 		return a.finishPack(job, w, writer.Write(func() error {
 			err := writer.Gather(layout, w.sources)
 			layout = nil // Reading back does not need it.
-			a.withMutex(func() { job.memoryBytes = packfile.ReadDepth * packfile.ChunkBytes })
+			a.mutex.WithLock(func() { job.memoryBytes = packfile.ReadDepth * packfile.ChunkBytes })
 			return err
 		}))
 	})
@@ -124,7 +124,7 @@ func (a *Archiver) finishPack(job *archiveJob, w *window, err error) error {
 	if err := a.Restorer.InstallPack(job.target); err != nil {
 		// While the catalog fails, reclamation cannot delete the file, and each new attempt would add another.
 		a.Reclaimer.Claim(job.target)
-		a.withMutex(func() { a.uninstalledPacks = append(a.uninstalledPacks, job.target) })
+		a.mutex.WithLock(func() { a.uninstalledPacks = append(a.uninstalledPacks, job.target) })
 		return err
 	}
 	a.archivedBytes.Add(job.Length())
@@ -172,10 +172,10 @@ func (a *Archiver) isObsolete(file segment.Segment) bool {
 // discardUninstalledPacks leaves the selected files to reclamation. Only the planning task removes uninstalled packs.
 func (a *Archiver) discardUninstalledPacks(isSelected func(segment.Segment) bool) {
 	var files []segment.Segment
-	a.withMutex(func() { files = slices.Clone(a.uninstalledPacks) })
+	a.mutex.WithLock(func() { files = slices.Clone(a.uninstalledPacks) })
 	for _, file := range files {
 		if isSelected(file) {
-			a.withMutex(func() {
+			a.mutex.WithLock(func() {
 				a.uninstalledPacks = slices.DeleteFunc(a.uninstalledPacks, func(other segment.Segment) bool { return other == file })
 			})
 			a.Reclaimer.Release(file)

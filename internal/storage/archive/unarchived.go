@@ -38,7 +38,7 @@ func (a *Archiver) NoteChange(e *extent.Extent, file segment.Segment, isPack boo
 	if !a.isRunning.Load() || isPack && file.Disk.IsArchive {
 		return
 	}
-	a.withMutex(func() {
+	a.mutex.WithLock(func() {
 		switch {
 		case !isPack:
 			a.changeCount++
@@ -55,7 +55,7 @@ func (a *Archiver) NoteChange(e *extent.Extent, file segment.Segment, isPack boo
 // more, so that its cost does not grow with the number of epochs.
 func (a *Archiver) listUnarchivedLogs() (logs []unarchivedLog) {
 	var candidates map[cluster.EpochID]uint64
-	a.withMutex(func() { candidates = maps.Clone(a.candidates) })
+	a.mutex.WithLock(func() { candidates = maps.Clone(a.candidates) })
 	for _, id := range slices.SortedFunc(maps.Keys(candidates), extent.CompareLogs) {
 		log := unarchivedLog{id: id, committed: a.FindCommitted(id)}
 		indexed, packed := a.Extents.FindCoverage(id)
@@ -65,7 +65,7 @@ func (a *Archiver) listUnarchivedLogs() (logs []unarchivedLog) {
 			logs = append(logs, log)
 			continue
 		}
-		a.withMutex(func() {
+		a.mutex.WithLock(func() {
 			// A change since the copy may have given the archiver more work.
 			if a.candidates[id] == candidates[id] {
 				delete(a.candidates, id)

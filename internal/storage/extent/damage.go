@@ -91,10 +91,10 @@ func (t *Table) VerifyBatches(view View, r rangeset.Range) (next uint64, err err
 func (t *Table) Verify(view View, r rangeset.Range) (next uint64, err error) {
 	if r.Start == view.Start && view.IsReadable && view.Builder == nil && !view.IsPack {
 		if _, _, err := ReadIndex(view.Slice); err != nil {
-			t.withMutex(func() { view.Extent.isIndexSuspect = true })
+			t.mutex.WithLock(func() { view.Extent.isIndexSuspect = true })
 			// The caller expects the index to be repaired and counted on return.
 			if t.maintainExtent(view.Extent) != nil {
-				t.withMutex(func() { t.scheduleMaintenance(view.Extent) })
+				t.mutex.WithLock(func() { t.scheduleMaintenance(view.Extent) })
 			}
 		}
 	}

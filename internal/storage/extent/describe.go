@@ -94,7 +94,7 @@ func (t *Table) describeExtent(e *Extent) error {
 		return catalog.ErrNotReady
 	}
 	defer handle.Release()
-	if !t.waitUntil(0, func() bool { return !e.isPartial() && e.catalogGeneration == handle.Generation }) {
+	if !t.mutex.WaitUntil(0, func() bool { return !e.isPartial() && e.catalogGeneration == handle.Generation }) {
 		return nil
 	}
 	return t.insertRows(handle, e, summary.SelectObjects())

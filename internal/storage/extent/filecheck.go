@@ -23,7 +23,7 @@ func (t *Table) ListUnchecked(d *disk.Disk) (extents []*Extent) {
 func (t *Table) CheckFiles(e *Extent, d *disk.Disk, onScan func(segment.Segment)) error {
 	var view View
 	var isCurrent bool
-	t.withMutex(func() { view, isCurrent = t.newView(e), t.contains(e) })
+	t.mutex.WithLock(func() { view, isCurrent = t.newView(e), t.contains(e) })
 	view.Requester.Class = diskqueue.Repair
 	switch {
 	case !isCurrent || view.Segment.Disk != d || d.IsLost() || t.config.Tasks.IsStopped():
@@ -56,7 +56,7 @@ func (t *Table) CheckFiles(e *Extent, d *disk.Disk, onScan func(segment.Segment)
 			t.MarkIndexLost(view)
 		}
 		// An earlier process may have repaired blocks without adding their rows.
-		t.withMutex(func() {
+		t.mutex.WithLock(func() {
 			if e.isPartial() {
 				t.scheduleMaintenance(e)
 			}
@@ -70,7 +70,7 @@ func (t *Table) CheckFiles(e *Extent, d *disk.Disk, onScan func(segment.Segment)
 	if err := excludeFileFault(view.Segment, err); err != nil {
 		return err
 	}
-	t.withMutex(func() { e.isIndexSuspect = true })
+	t.mutex.WithLock(func() { e.isIndexSuspect = true })
 	return t.maintainExtent(e)
 }
 
@@ -80,7 +80,7 @@ func (t *Table) checkStamp(view View, end uint64, stamp stampDigest, onScan func
 	e := view.Extent
 	t.RecordFileEnd(view, end)
 	var isUnchanged, isAssumed bool
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		isUnchanged = e.stampState == stampDue || e.stampState == stampRecorded && e.stamp == stamp
 		isAssumed = e.stampState == stampAssumed && end == view.End
 	})
@@ -111,7 +111,7 @@ func (t *Table) checkStamp(view View, end uint64, stamp stampDigest, onScan func
 	if current.Segment != view.Segment {
 		return nil
 	}
-	t.withMutex(func() { e.stamp, e.stampState = stamp, stampRecorded })
+	t.mutex.WithLock(func() { e.stamp, e.stampState = stamp, stampRecorded })
 	// A full catalog must not keep the server from counting as a copy. Without the row, the next start repeats the scan.
 	syncCatalog := (*catalog.Handle).Sync
 	if isAssumed {

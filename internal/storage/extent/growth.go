@@ -13,7 +13,7 @@ import (
 
 // lockLogRange is logwriter.Owner.LockRange.
 func (t *Table) lockLogRange(log cluster.EpochID, r rangeset.Range) (indexed rangeset.Set, lock *rangelock.Lock) {
-	t.withMutex(func() { lock = &t.ensureTable(log).writeLock })
+	t.mutex.WithLock(func() { lock = &t.ensureTable(log).writeLock })
 	lock.AcquireRange(t.config.Runtime, r)
 	indexed, _ = t.FindCoverage(log)
 	return indexed, lock
@@ -42,7 +42,7 @@ func (t *Table) applyGrowth(growth logwriter.Growth) {
 
 // applyClose is logwriter.Owner.OnClose. It needs the mutex.
 func (t *Table) applyClose(g segment.Segment, hasFailedWrite bool) {
-	t.changed.Broadcast()
+	t.mutex.Broadcast()
 	e := t.logs[g.Log].findExtent(g.Start)
 	if e == nil || e.segment != g {
 		return // The first write failed.
@@ -69,11 +69,11 @@ func (t *Table) closeExtents(extents ...*Extent) {
 
 // CloseSegments closes the open segments of log, and indexes them in the background.
 func (t *Table) CloseSegments(log cluster.EpochID) {
-	t.withMutex(func() { t.writer.CloseSegments(func(g segment.Segment) bool { return g.Log == log }) })
+	t.mutex.WithLock(func() { t.writer.CloseSegments(func(g segment.Segment) bool { return g.Log == log }) })
 }
 
 // Close closes e if it is open, as soon as it has no write in progress.
-func (t *Table) Close(e *Extent) { t.withMutex(func() { t.closeExtents(e) }) }
+func (t *Table) Close(e *Extent) { t.mutex.WithLock(func() { t.closeExtents(e) }) }
 
 // CloseRange closes the extents that overlap r, and returns them. It closes and returns none unless r is Indexed.
 func (t *Table) CloseRange(log cluster.EpochID, r rangeset.Range) (views []View) {
@@ -93,7 +93,7 @@ func (t *Table) CloseRange(log cluster.EpochID, r rangeset.Range) (views []View)
 
 // CloseAndAwaitIndexes closes the extents that overlap r, and waits for up to timeout until the catalog has their rows.
 func (t *Table) CloseAndAwaitIndexes(log cluster.EpochID, r rangeset.Range, timeout time.Duration) {
-	t.waitUntil(timeout, func() bool {
+	t.mutex.WaitUntil(timeout, func() bool {
 		extents := t.logs[log].listExtentsIn(r)
 		t.closeExtents(extents...)
 		return !slices.ContainsFunc(extents, func(e *Extent) bool { return e.builder != nil })
@@ -103,7 +103,7 @@ func (t *Table) CloseAndAwaitIndexes(log cluster.EpochID, r rangeset.Range, time
 // Stop stops Config.Tasks and Config.Disks, closes every segment and waits for the tasks.
 func (t *Table) Stop() {
 	overwriters := t.writer.ListOverwriters()
-	t.update(func() {
+	t.mutex.Update(func() {
 		t.config.Tasks.Stop()
 		t.config.Disks.Stop()
 		t.writer.CloseSegments(func(segment.Segment) bool { return true })

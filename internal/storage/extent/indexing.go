@@ -42,7 +42,7 @@ func (t *Table) WaitForIndexingInBackground() {
 }
 
 func (t *Table) waitForBacklog(maxRecordCount int, timeout time.Duration) {
-	t.waitUntil(timeout, func() bool {
+	t.mutex.WaitUntil(timeout, func() bool {
 		var recordCount int
 		for _, builder := range t.builders {
 			recordCount += builder.RecordCount()
@@ -92,14 +92,14 @@ func (t *Table) maintainExtent(e *Extent) error {
 	defer t.Unlock(e)
 	var isIndexSuspect, isUsable bool
 	var latestBuilders []*index.Builder
-	t.withMutex(func() {
-		t.changed.WaitUntil(t.config.Runtime, t.mutex, indexingTimeout, func() bool { return t.indexingCount < maxIndexingCount })
+	t.mutex.WithLock(func() {
+		t.mutex.WaitLocked(indexingTimeout, func() bool { return t.indexingCount < maxIndexingCount })
 		t.indexingCount++
 		isIndexSuspect = e.isIndexSuspect && !e.isPack
 		isUsable = e.segment.Disk.IsUsable()
 		latestBuilders = t.builders[max(0, len(t.builders)-maxAcknowledgingCount):]
 	})
-	defer t.update(func() { t.indexingCount-- })
+	defer t.mutex.Update(func() { t.indexingCount-- })
 
 	var encoded []byte
 	switch {
@@ -125,7 +125,7 @@ func (t *Table) maintainExtent(e *Extent) error {
 		}
 	}
 	var isDamaged bool
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		e.isIndexSuspect = e.isIndexSuspect && !isIndexSuspect
 		t.setIndexLost(e, e.needsRestoredIndex && encoded == nil)
 		isDamaged = len(e.damaged) > 0
@@ -168,14 +168,14 @@ func (t *Table) rebuildIndexIfDamaged(view View) ([]byte, error) {
 	if err == nil {
 		// A cached descriptor may belong to a file that was replaced.
 		t.config.Files.Invalidate(segment.FileKey{Segment: view.Segment, Index: view.Range})
-		t.withMutex(func() { t.setIndexLost(view.Extent, false) })
+		t.mutex.WithLock(func() { t.setIndexLost(view.Extent, false) })
 		return nil, nil
 	}
 	if disk.IsInconclusive(err) {
 		return nil, err
 	}
 	var isKnownDamaged bool
-	t.withMutex(func() { isKnownDamaged = view.Extent.needsRestoredIndex && len(view.Extent.damaged) > 0 })
+	t.mutex.WithLock(func() { isKnownDamaged = view.Extent.needsRestoredIndex && len(view.Extent.damaged) > 0 })
 	if isKnownDamaged {
 		return nil, nil
 	}
@@ -212,7 +212,7 @@ func (t *Table) ReportIndexDamage(message, path string, cause error) {
 
 // SuspectIndex has the index file of an extent checked, and rebuilt if it is damaged.
 func (t *Table) SuspectIndex(view View) {
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		if e := view.Extent; !e.isIndexSuspect && e.segment.Disk.IsUsable() {
 			e.isIndexSuspect = true
 			t.scheduleMaintenance(e)
@@ -222,7 +222,7 @@ func (t *Table) SuspectIndex(view View) {
 
 // MarkIndexLost records that lookups in the extent of view fail until it is restored.
 func (t *Table) MarkIndexLost(view View) {
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		if view.Extent.segment == view.Segment {
 			t.setIndexLost(view.Extent, true)
 		}
@@ -261,7 +261,7 @@ func (t *Table) insertIntoCatalog(e *Extent, encodedIndex []byte, syncCatalog fu
 	}
 	defer handle.Release()
 	var isCataloged, mayHaveMoreRows bool
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		isCataloged = e.builder == nil && e.catalogGeneration == handle.Generation
 		mayHaveMoreRows = e.rows == rowsOutdated && !e.needsRestoredIndex && e.segment.Disk.IsUsable()
 	})
@@ -282,7 +282,7 @@ func (t *Table) insertIntoCatalog(e *Extent, encodedIndex []byte, syncCatalog fu
 	if err := t.insertRows(handle, e, summary); err != nil {
 		return err
 	}
-	t.update(func() {
+	t.mutex.Update(func() {
 		if handle.IsFailed() {
 			err = catalog.ErrNotReady
 			return

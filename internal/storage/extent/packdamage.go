@@ -28,7 +28,7 @@ func (t *Table) SuspectBlocks(view View, blocks rangeset.Range) {
 			// A cached descriptor may belong to a file that was replaced.
 			t.config.Files.Invalidate(segment.FileKey{Segment: view.Segment})
 		}
-		t.withMutex(func() { e.isIndexSuspect = false })
+		t.mutex.WithLock(func() { e.isIndexSuspect = false })
 	})
 }
 
@@ -64,7 +64,7 @@ func (t *Table) VerifyPack(view View, selectBlocks func(fileBytes uint64) ranges
 // fileBytes is blocks.End, so that the step is the last one.
 func (t *Table) VerifyPackStep(view View, blocks rangeset.Range) (fileBytes uint64, damaged rangeset.Set, err error) {
 	// Reading the header for each step would cost a third seek.
-	t.withMutex(func() { fileBytes = view.Extent.packFileBytes })
+	t.mutex.WithLock(func() { fileBytes = view.Extent.packFileBytes })
 	selectStored := func(pack.Reader) (rangeset.Set, error) {
 		return rangeset.Set{}.Add(blocks.Intersect(packfile.SelectWholeFile(fileBytes))), nil
 	}
@@ -74,7 +74,7 @@ func (t *Table) VerifyPackStep(view View, blocks rangeset.Range) (fileBytes uint
 	fileBytes = blocks.End
 	damaged, err = t.VerifyPack(view, func(sizeBytes uint64) rangeset.Range {
 		fileBytes = sizeBytes
-		t.withMutex(func() { view.Extent.packFileBytes = sizeBytes })
+		t.mutex.WithLock(func() { view.Extent.packFileBytes = sizeBytes })
 		return blocks.Intersect(packfile.SelectWholeFile(fileBytes))
 	})
 	return fileBytes, damaged, err
@@ -91,13 +91,13 @@ func (t *Table) NoteInvalidBlocks(view View, invalid rangeset.Set) {
 
 // RecordUnrepairableBlocks follows a repair of the locked pack e that has examined all its damage, and left invalid.
 func (t *Table) RecordUnrepairableBlocks(e *Extent, invalid rangeset.Set) {
-	t.withMutex(func() { e.unrepairableBlocks = &invalid })
+	t.mutex.WithLock(func() { e.unrepairableBlocks = &invalid })
 }
 
 // NarrowUnrepairableBlocks follows a repair of the locked pack e after which only invalid may still be so.
 func (t *Table) NarrowUnrepairableBlocks(e *Extent, invalid rangeset.Set) {
-	t.withMutex(func() { e.unrepairableBlocks = new(e.listUnrepairableBlocks().Intersect(invalid)) })
+	t.mutex.WithLock(func() { e.unrepairableBlocks = new(e.listUnrepairableBlocks().Intersect(invalid)) })
 }
 
 // MarkIndexRestored follows the recovery of the header of the locked pack e.
-func (t *Table) MarkIndexRestored(e *Extent) { t.withMutex(func() { t.setIndexLost(e, false) }) }
+func (t *Table) MarkIndexRestored(e *Extent) { t.mutex.WithLock(func() { t.setIndexLost(e, false) }) }

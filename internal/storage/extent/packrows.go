@@ -31,12 +31,12 @@ func (t *Table) ListPackRows(request protocol.PackRowRequest) (page protocol.Pac
 	isCataloged := func() bool {
 		return e != nil && e.isPack && e.Range == id.Range && e.catalogGeneration == handle.Generation && t.logs[id.Log].findExtent(id.Start) == e
 	}
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		e = t.logs[id.Log].findExtent(id.Start)
 		page.IsComplete = isCataloged() && !e.isPartial()
 	})
 	rows, err := CollectPackRows(handle, id, request.FirstKey, packRowScanLimit)
-	t.withMutex(func() { page.IsComplete = page.IsComplete && t.replacingCount == 0 && isCataloged() })
+	t.mutex.WithLock(func() { page.IsComplete = page.IsComplete && t.replacingCount == 0 && isCataloged() })
 	page.Rows, page.NextKey = bytes.Join(rows.Encoded, nil), rows.NextKey
 	return page, err
 }
@@ -67,7 +67,7 @@ func (t *Table) withPartialPack(id pack.ID, action func(*catalog.Handle, *Extent
 		return catalog.ErrNotReady
 	}
 	defer handle.Release()
-	if !t.waitUntil(0, func() bool { return e.isPartial() && e.catalogGeneration == handle.Generation }) {
+	if !t.mutex.WaitUntil(0, func() bool { return e.isPartial() && e.catalogGeneration == handle.Generation }) {
 		return nil
 	}
 	if err := action(handle, e); err != nil {
@@ -89,7 +89,7 @@ func (t *Table) AddPackRows(id pack.ID, rows []byte, isComplete bool) error {
 // ComputeRowDigest sets PartialPack.Digest of the pack id, if it is unknown. That scans the whole catalog, which then records the result.
 func (t *Table) ComputeRowDigest(id pack.ID) error {
 	return t.withPartialPack(id, func(handle *catalog.Handle, e *Extent) error {
-		if t.waitUntil(0, func() bool { return e.rowDigest != nil }) {
+		if t.mutex.WaitUntil(0, func() bool { return e.rowDigest != nil }) {
 			return nil
 		}
 		rows, err := CollectPackRows(handle, id, nil, math.MaxInt)
@@ -97,14 +97,14 @@ func (t *Table) ComputeRowDigest(id pack.ID) error {
 			return err
 		}
 		digest := rows.ComputeDigest()
-		t.withMutex(func() { t.setRowDigest(e, &digest) })
+		t.mutex.WithLock(func() { t.setRowDigest(e, &digest) })
 		return t.insertRows(handle, e, nil)
 	})
 }
 
 // invalidateRowDigest precedes the insertion of summary for e, so that no digest omits a row that a lookup can find.
 func (t *Table) invalidateRowDigest(handle *catalog.Handle, e *Extent, summary *index.Summary) error {
-	if summary == nil || t.waitUntil(0, func() bool { return e.rowDigest == nil }) {
+	if summary == nil || t.mutex.WaitUntil(0, func() bool { return e.rowDigest == nil }) {
 		return nil
 	}
 	rows, err := handle.NewIterator()
@@ -112,7 +112,7 @@ func (t *Table) invalidateRowDigest(handle *catalog.Handle, e *Extent, summary *
 		return err
 	}
 	isCataloged := summary.IsCataloged(rows)
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		if !isCataloged || !summary.IsPartial || e.catalogGeneration != handle.Generation {
 			t.setRowDigest(e, nil)
 		}
@@ -129,11 +129,11 @@ func (t *Table) setRowDigest(e *Extent, digest *cluster.RowDigest) {
 }
 
 // OutdateRows precedes a write to the file of the locked pack e, after which that may yield more rows.
-func (t *Table) OutdateRows(e *Extent) { t.withMutex(e.outdateRows) }
+func (t *Table) OutdateRows(e *Extent) { t.mutex.WithLock(e.outdateRows) }
 
 // AddRecoveredRows gives the catalog the records of the locked pack e that repaired blocks have made known.
 func (t *Table) AddRecoveredRows(e *Extent) error {
-	if !t.waitUntil(0, func() bool { return e.rows == rowsOutdated }) {
+	if !t.mutex.WaitUntil(0, func() bool { return e.rows == rowsOutdated }) {
 		return nil
 	}
 	return t.Publish(e, nil)

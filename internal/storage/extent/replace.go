@@ -39,7 +39,7 @@ func (t *Table) Replace(removed, added []Summarized) (err error) {
 	}
 	var table *logTable
 	var addedKeys, addedValues [][]byte
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		if slices.ContainsFunc(removed, func(e Summarized) bool { return e.builder != nil || e.catalogGeneration != handle.Generation }) {
 			err = ErrChanged
 			return
@@ -75,7 +75,7 @@ func (t *Table) Replace(removed, added []Summarized) (err error) {
 			})
 		}
 	})
-	t.update(func() {
+	t.mutex.Update(func() {
 		t.replacingCount--
 		// A rebuild that has started has listed the removed extents, and would miss the added ones.
 		if err == nil && handle.IsFailed() {
@@ -110,7 +110,7 @@ func (t *Table) spliceExtents(table *logTable, removed, added []Summarized, cata
 // HasReplacedExtents reports whether Table.restoreCount has passed restoreCount, once the replacements in
 // progress have ended. The catalog and the extents do not change in the same instant, so a lookup can fail meanwhile.
 func (t *Table) HasReplacedExtents(restoreCount uint64) (isReplaced bool) {
-	t.waitUntil(replacementTimeout, func() bool {
+	t.mutex.WaitUntil(replacementTimeout, func() bool {
 		isReplaced = t.restoreCount != restoreCount
 		return isReplaced || t.replacingCount == 0
 	})
@@ -141,7 +141,7 @@ func (t *Table) ListRestoredAfter(log cluster.EpochID, restoreCount uint64) (res
 func (t *Table) SwitchFile(view View, replacement segment.Segment, remaining rangeset.Set, encodedIndex []byte) (isRecorded bool) {
 	e := view.Extent
 	old := view.Segment
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		t.restoreCount++
 		e.restoreNumber = t.restoreCount
 		e.segment = replacement
@@ -158,7 +158,7 @@ func (t *Table) SwitchFile(view View, replacement segment.Segment, remaining ran
 	t.config.Files.Invalidate(segment.FileKey{Segment: old, Index: e.Range})
 	if err := t.Publish(e, encodedIndex); err != nil {
 		// The old files stay, because the catalog on disk may still name them.
-		t.withMutex(func() { t.scheduleMaintenance(e) })
+		t.mutex.WithLock(func() { t.scheduleMaintenance(e) })
 		return false
 	}
 	t.RemoveIndex(view.Slice)
@@ -167,5 +167,5 @@ func (t *Table) SwitchFile(view View, replacement segment.Segment, remaining ran
 
 // SetAttempt records the latest restore of e, which is locked. attempt may be nil.
 func (t *Table) SetAttempt(e *Extent, attempt *Attempt) {
-	t.withMutex(func() { e.latestAttempt = attempt })
+	t.mutex.WithLock(func() { e.latestAttempt = attempt })
 }

@@ -92,7 +92,7 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 }
 
 // Clear removes every extent. It precedes the recovery into an empty catalog.
-func (t *Table) Clear() { t.withMutex(func() { clear(t.logs) }) }
+func (t *Table) Clear() { t.mutex.WithLock(func() { clear(t.logs) }) }
 
 // Load replaces the extents of every log with those that the catalog names.
 func (t *Table) Load(handle *catalog.Handle) error {
@@ -108,7 +108,7 @@ func (t *Table) Load(handle *catalog.Handle) error {
 		}
 		e.catalogGeneration = handle.Generation
 		e.stampState = stampAssumed
-		t.withMutex(func() { t.insertExtent(e, watermark) })
+		t.mutex.WithLock(func() { t.insertExtent(e, watermark) })
 	}
 	if err = rows.Error(); err == nil { // A seek would clear it.
 		err = t.loadStamps(rows)
@@ -129,7 +129,7 @@ func (t *Table) insertRows(handle *catalog.Handle, e *Extent, summary *index.Sum
 	if err := t.invalidateRowDigest(handle, e, summary); err != nil {
 		return err
 	}
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		// e proves no more absence until the catalog has the rows.
 		recorded := *e
 		if summary != nil {
@@ -183,21 +183,21 @@ func (t *Table) Recatalog(handle *catalog.Handle, e *Extent, rescan func(segment
 	defer t.Unlock(e)
 	// A restore may have inserted e. Its rows cannot be deleted, so its range must stay.
 	var isCataloged bool
-	t.withMutex(func() { isCataloged = e.catalogGeneration == handle.Generation })
+	t.mutex.WithLock(func() { isCataloged = e.catalogGeneration == handle.Generation })
 	if isCataloged {
 		return nil
 	}
 	summary, damaged, err := ReadSummary(view)
 	if err == nil {
 		t.MarkRangesDamaged(view, damaged)
-		t.withMutex(func() { t.setIndexLost(e, false) })
+		t.mutex.WithLock(func() { t.setIndexLost(e, false) })
 		return t.insertRows(handle, e, summary)
 	}
 	if filesystem.IsResourceShortage(err) {
 		return err
 	}
 	defer t.LockLog(view.Segment.Log).Release()
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		t.logs[e.segment.Log].removeExtent(e)
 		t.removedExtentCount++
 	})

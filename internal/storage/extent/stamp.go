@@ -69,9 +69,9 @@ func encodeStampRow(e *Extent) (key, value []byte) {
 // loadStamps follows the insertion of the catalog's extents, all of which are stampAssumed.
 func (t *Table) loadStamps(rows index.Iterator) (err error) {
 	for isValid := rows.SeekGE([]byte{stampTable}); isValid && err == nil; isValid = rows.Next() {
-		t.withMutex(func() { err = t.applyStampRow(rows.Key(), rows.Value()) })
+		t.mutex.WithLock(func() { err = t.applyStampRow(rows.Key(), rows.Value()) })
 	}
-	t.withMutex(t.scheduleUpgradeScan)
+	t.mutex.WithLock(t.scheduleUpgradeScan)
 	return err
 }
 
@@ -115,14 +115,14 @@ func (t *Table) scheduleUpgradeScan() {
 // readDueStamp precedes a catalog insertion of e, which is closed and which no other task changes.
 func (t *Table) readDueStamp(e *Extent) {
 	var isDue bool
-	t.withMutex(func() { isDue = e.stampState == stampDue && e.segment.Disk.IsUsable() })
+	t.mutex.WithLock(func() { isDue = e.stampState == stampDue && e.segment.Disk.IsUsable() })
 	if !isDue {
 		return
 	}
 	// The inode was just written, so this call needs no turn at the disk.
 	// After an error the stamp is empty and matches no file, so the next file check scans e.
 	stamp, _ := e.segment.ReadStamp()
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		if e.stampState == stampDue {
 			e.stamp, e.stampState = digestStamp(stamp), stampRecorded
 		}

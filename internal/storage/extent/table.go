@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangelock"
@@ -67,10 +66,9 @@ type Table struct {
 	regressionCount atomic.Uint64
 
 	// mutex guards the fields below, and those of each logTable and Extent.
-	mutex *sync.Mutex
-	// changed announces that an extent was closed, unlocked, indexed or replaced, or that a segment was trimmed.
-	changed platform.Condition
-	logs    map[cluster.EpochID]*logTable
+	// It announces that an extent was closed, unlocked, indexed or replaced, or that a segment was trimmed.
+	mutex *platform.Monitor
+	logs  map[cluster.EpochID]*logTable
 	// builders holds the indexes that the catalog lacks. It is copied on write.
 	builders []*index.Builder
 	// indexingCount extents are being encoded and inserted into the catalog.
@@ -95,35 +93,13 @@ type Table struct {
 
 // NewTable returns an empty table, and the writer whose segments become its extents. It does no I/O.
 func NewTable(config Config) (*Table, *logwriter.Writer) {
-	t := &Table{config: config, mutex: config.Mutex, logs: map[cluster.EpochID]*logTable{}, trimming: map[segment.Segment]bool{}}
+	t := &Table{config: config, mutex: platform.NewMonitor(config.Runtime, config.Mutex), logs: map[cluster.EpochID]*logTable{}, trimming: map[segment.Segment]bool{}}
 	t.writer = logwriter.New(logwriter.Config{
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: config.Runtime, Logger: config.Logger, Tasks: config.Tasks, Disks: config.Disks,
 		HasSlowLogDisk: config.HasSlowLogDisk,
 		Owner:          logwriter.Owner{Mutex: t.mutex, LockRange: t.lockLogRange, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
 	})
 	return t, t.writer
-}
-
-// withMutex calls action with the mutex held.
-func (t *Table) withMutex(action func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	action()
-}
-
-// update is withMutex for a change that waitUntil can observe.
-func (t *Table) update(change func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	change()
-	t.changed.Broadcast()
-}
-
-// waitUntil evaluates predicate with the mutex held until it is true or timeout elapses.
-func (t *Table) waitUntil(timeout time.Duration, predicate func() bool) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.changed.WaitUntil(t.config.Runtime, t.mutex, timeout, predicate)
 }
 
 // ensureTable needs the mutex.
@@ -240,7 +216,7 @@ func (t *Table) ListUsedFiles(log cluster.EpochID, d *disk.Disk) map[segment.Seg
 // LockLog returns the lock, now held, under which the extents of log are added or grow.
 func (t *Table) LockLog(log cluster.EpochID) *rangelock.Lock {
 	var table *logTable
-	t.withMutex(func() { table = t.ensureTable(log) })
+	t.mutex.WithLock(func() { table = t.ensureTable(log) })
 	table.writeLock.Acquire(t.config.Runtime)
 	return &table.writeLock
 }
@@ -248,7 +224,7 @@ func (t *Table) LockLog(log cluster.EpochID) *rangelock.Lock {
 // Lock waits until e is closed and no other task works on its files. It fails
 // if a catalog rebuild or Replace has removed e.
 func (t *Table) Lock(e *Extent) (view View, isCurrent bool) {
-	t.waitUntil(platform.NoTimeout, func() bool {
+	t.mutex.WaitUntil(platform.NoTimeout, func() bool {
 		if e.access != accessIdle {
 			return false
 		}
@@ -283,7 +259,7 @@ func (t *Table) TryLockRange(log cluster.EpochID, r rangeset.Range, isAllowed fu
 
 // Unlock follows the indexing of e and every replacement of its file.
 func (t *Table) Unlock(e *Extent) {
-	t.update(func() {
+	t.mutex.Update(func() {
 		e.access = accessIdle
 		t.reportChange(e)
 	})

@@ -50,7 +50,7 @@ func (t *Table) NewObjectIterator(handle *catalog.Handle, query *protocol.Query)
 		slices.Sort(selection.Extents)
 		rows, err := handle.NewObjectIterator(selection)
 		// Replace moves rows to extents that the selection may lack.
-		if err != nil || t.waitUntil(0, func() bool { return t.replacingCount == 0 && t.restoreCount == restoreCount }) {
+		if err != nil || t.mutex.WaitUntil(0, func() bool { return t.replacingCount == 0 && t.restoreCount == restoreCount }) {
 			return rows, selection, err
 		}
 		_ = rows.Close() // It has read nothing.

@@ -20,7 +20,7 @@ func (t *Table) Trim(g segment.Segment) error {
 	if g.IsPack() {
 		return nil
 	}
-	isClosed := t.waitUntil(overwriterTimeout, func() bool {
+	isClosed := t.mutex.WaitUntil(overwriterTimeout, func() bool {
 		if t.writer.IsOverwriting(g) {
 			t.writer.CloseSegments(func(open segment.Segment) bool { return open == g })
 		}
@@ -29,12 +29,12 @@ func (t *Table) Trim(g segment.Segment) error {
 	if !isClosed {
 		return fmt.Errorf("a write to %s has not returned for %v", g.Path(), overwriterTimeout)
 	}
-	t.waitUntil(platform.NoTimeout, func() bool {
+	t.mutex.WaitUntil(platform.NoTimeout, func() bool {
 		wasTrimming := t.trimming[g]
 		t.trimming[g] = true
 		return !wasTrimming
 	})
-	defer t.update(func() { delete(t.trimming, g) })
+	defer t.mutex.Update(func() { delete(t.trimming, g) })
 	_, err := disk.RetryTransient(func() (any, error) { return nil, t.trimClosedSegment(g) })
 	if err != nil && !disk.IsAbsent(err) {
 		return fmt.Errorf("trim %s: %w", g.Path(), err)
@@ -47,7 +47,7 @@ func (t *Table) trimClosedSegment(g segment.Segment) error {
 	var last View
 	var knownEnd fileEnd
 	findLastExtent := func(end uint64) {
-		t.withMutex(func() {
+		t.mutex.WithLock(func() {
 			for _, e := range t.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: end}) {
 				if e.segment == g {
 					last, knownEnd = t.newView(e), e.fileEnd
@@ -78,7 +78,7 @@ func (t *Table) trimClosedSegment(g segment.Segment) error {
 	if last.Extent != nil && last.Builder == nil {
 		// A segment is trimmed before it is cataloged. So a power loss has reverted that, or the file is
 		// an older version, which has old content inside its extents. Its new length will prove nothing.
-		t.withMutex(func() {
+		t.mutex.WithLock(func() {
 			if last.Extent.stampState == stampAssumed {
 				last.Extent.stampState = stampRecorded
 			}
@@ -93,7 +93,7 @@ func (t *Table) trimClosedSegment(g segment.Segment) error {
 
 // RecordFileEnd notes that the file of view, a closed extent, ends at the log offset end.
 func (t *Table) RecordFileEnd(view View, end uint64) {
-	t.withMutex(func() {
+	t.mutex.WithLock(func() {
 		switch e := view.Extent; {
 		case e.segment != view.Segment:
 		case end == e.End:
