@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Appends mixed blobs at a fixed rate beside a running agent. Prints the appends' latency, the durations of `mirror wait`
+# Appends blobs at a fixed rate beside a running agent. Prints the appends' latency, the durations of `mirror wait`
 # calls that start four times per second, and the agent's cost. Needs jq.
 # Usage: mirror-live.sh BINARY PARENT_DIRECTORY LOAD_SECONDS MEGABYTES_PER_SECOND
 # Environment, besides that of mirror-common.sh:
+#   PROFILE=mixed (the default) or 1m.
 #   AGENT=running (the default), paused or none.
 #   SKIP_WAITS=1 waits only at the end, so that those commands do not disturb the appends.
 #   KILL_TAIL=1 kills the third server after half of the load.
@@ -12,7 +13,8 @@ if [[ -n ${ROUND_TRIP_MS:-} && -z ${IS_IN_NAMESPACE:-} ]]; then
 fi
 library_directory=$(realpath "$(dirname "$0")/../test/knownbugs/lib")
 source "$(dirname "$0")/mirror-common.sh"
-megabytes_per_second=$4 mean_blob_bytes=13000
+megabytes_per_second=$4 profile=${PROFILE:-mixed}
+declare -A mean_blob_bytes=([mixed]=13000 [1m]=1048576)
 
 # delay_agent routes the packets of the agent's connections, which its group ID selects, through a TUN device.
 delay_agent() {
@@ -45,8 +47,8 @@ if [[ $agent_state != none ]]; then
   [[ $agent_state == running ]] || kill -STOP "${pids[agent]}"
 fi
 start_time=$EPOCHREALTIME
-"$binary" bench --profile mixed --connections 64 --prefixes 512 --duration "${load_seconds}s" --verify-every 1000 --json \
-  --rate $((megabytes_per_second * 1000000 / mean_blob_bytes)) >bench.json &
+"$binary" bench --profile "$profile" --connections 64 --prefixes 512 --duration "${load_seconds}s" --verify-every 1000 --json \
+  --rate $((megabytes_per_second * 1000000 / mean_blob_bytes[$profile])) >bench.json &
 load_pids=($!)
 for step in $(seq $((4 * load_seconds))); do
   sleep 0.25
