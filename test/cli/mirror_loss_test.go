@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,7 +65,7 @@ func TestMirrorGetsTheIntactBlocksOfALostRange(t *testing.T) {
 	s.newReadCommand(receipt).requireFailure("unavailable")
 }
 
-// destroyPackEnds waits until each server has replaced its first segment by a pack, and zeroes that pack's last index.
+// destroyPackEnds waits until each server has replaced its first segments by a pack, and zeroes that pack's last index.
 func (s *mirrorShell) destroyPackEnds() {
 	s.Helper()
 	for _, node := range s.cluster.Nodes() {
@@ -73,10 +74,14 @@ func (s *mirrorShell) destroyPackEnds() {
 		}
 		var packs []string
 		testutil.WaitUntilTrue(s, node.Name+" has only the pack", func() bool {
-			const pattern = "/logs/*/0000000000000000-*"
-			packs, _ = filepath.Glob(node.ArchiveDirectories[0] + pattern + ".pack") // The patterns are valid.
-			segments, _ := filepath.Glob(node.DataDirectories[0] + pattern)
-			return len(packs) == 1 && len(segments) == 0
+			packs, _ = filepath.Glob(node.ArchiveDirectories[0] + "/logs/*/0000000000000000-*.pack") // The patterns are valid.
+			if len(packs) != 1 {
+				return false
+			}
+			// A segment's name starts with its offset, and a pack's ends with its end.
+			packEnd := strings.TrimSuffix(packs[0][strings.LastIndex(packs[0], "-")+1:], ".pack")
+			segments, _ := filepath.Glob(filepath.Join(node.DataDirectories[0], "logs", filepath.Base(filepath.Dir(packs[0])), "*.log"))
+			return !slices.ContainsFunc(segments, func(path string) bool { return filepath.Base(path) < packEnd })
 		})
 		testutil.RequireNoError(s, s.cluster.Kill(node.Name))
 		content, err := os.ReadFile(packs[0])
@@ -105,6 +110,8 @@ func TestOnlyTheFlagAcceptsAMirrorThatMayLackReadableBlobs(t *testing.T) {
 	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(s.directory, "run"), 0o700))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(s.directory, "run", "image"), []byte("pixels"), 0o600))
 	s.run("put", "-r", "run", "lab/run")
+	// A server counts as a complete copy only once it has salvaged the declared range.
+	testutil.WaitUntilTrue(t, "the object has complete copies", func() bool { return s.newCommand("compare", "run", "lab/run").waitForExit() == 0 })
 	content := generateContent(3, 1000)
 	s.blobs[s.appendBlob(content, "lab/camera")] = content
 

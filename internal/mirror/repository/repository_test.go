@@ -191,8 +191,13 @@ func TestWriteComparesWhatItReadsBack(t *testing.T) {
 			t.Errorf("Write of %q = %v, expected %v", content, err, protocol.ChecksumMismatch)
 		}
 	}
-	if _, err := r.WritePack(ctx, f.listKeys(t, layout.KindChunk)[0].LocatePack(), strings.NewReader("other"), 5); !errors.Is(err, protocol.ChecksumMismatch) {
+	key := f.listKeys(t, layout.KindChunk)[0].LocatePack()
+	record, err := r.WritePack(ctx, key, strings.NewReader("other"), 5)
+	if !errors.Is(err, protocol.ChecksumMismatch) {
 		t.Errorf("WritePack = %v, expected %v", err, protocol.ChecksumMismatch)
+	}
+	if err := r.VerifyPack(ctx, key, record); !errors.Is(err, protocol.ChecksumMismatch) {
+		t.Errorf("VerifyPack = %v, expected %v", err, protocol.ChecksumMismatch)
 	}
 }
 
