@@ -79,12 +79,8 @@ type exchange struct {
 }
 
 func (o *operation) newExchange(chain *chainView, r request) exchange {
-	requestType, _, _ := r.describe()
-	return o.newRoleExchange(chain, selectRole(requestType), r)
-}
-
-func (o *operation) newRoleExchange(chain *chainView, serverRole role, r request) exchange {
 	requestType, _, sizeBytes := r.describe()
+	serverRole := selectRole(requestType)
 	timer := o.client.router.getTimer(serverRole)
 	e := exchange{
 		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],
@@ -158,7 +154,7 @@ func (e *exchange) finishCall(now time.Time) {
 	e.window.release(&e.slot, latency, now)
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
-		e.recordTailLatency(latency)
+		e.recordTailLatency(latency, now)
 	} else if e.window != nil {
 		c.router.recordReceipt(e.chain, e.sizeBytes, latency, now)
 	}
@@ -381,6 +377,7 @@ func (e *exchange) run() error {
 	for baseDeadline := o.deadline; ; {
 		now := o.client.runtime.Now()
 		wakeTime := e.collect(now)
+		e.creditMemberTransfer()
 		o.extendDeadline(baseDeadline, e.measureProgressTime())
 		memberWakeTime, isTailDeferred := e.readFromMembers(now)
 		if e.isDone && e.err == nil {

@@ -1,6 +1,7 @@
 package client
 
-// This file sends reads, lookups and listings to the members before a tail that is silent, slow or saturated.
+// This file sends reads, lookups and listings to the members before the tail: the stripes of a long
+// read, and whatever a silent, slow or saturated tail would delay. See journal/member-reads.md.
 
 import (
 	"sync"
@@ -20,15 +21,15 @@ const maxSmallReadBytes = minPieceBytes / 2
 type chainReaders struct {
 	mutex    sync.Mutex
 	epoch    uint64
-	selector placement.ReaderSelector
+	selector placement.MemberSelector
 }
 
 // update calls action with the selector of epoch, unless that epoch has ended.
-func (r *chainReaders) update(epoch uint64, action func(*placement.ReaderSelector)) {
+func (r *chainReaders) update(epoch uint64, action func(*placement.MemberSelector)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if epoch > r.epoch {
-		r.epoch, r.selector = epoch, placement.ReaderSelector{}
+		r.epoch, r.selector = epoch, placement.MemberSelector{}
 	}
 	if epoch == r.epoch {
 		action(&r.selector)
@@ -44,18 +45,29 @@ type memberRead struct {
 	epoch uint64
 	// isTried is indexed by rank.
 	isTried [placement.ReaderCount]bool
-	// tailTime is when the tail is asked too, if call preceded its first attempt.
-	tailTime time.Time
+	// tailDelay is positive while call precedes the first attempt at the tail, which follows once call is that late.
+	tailDelay time.Duration
 }
 
 func isServedByMembers(requestType protocol.Type) bool {
 	return requestType == protocol.TypeRead || requestType == protocol.TypeIndex || requestType == protocol.TypeList || requestType == protocol.TypeOccupancy
 }
 
-// isMeasured reports whether the latency of e's request shows the load of a member, and not the size of the response.
-func (e *exchange) isMeasured() bool {
-	requestType, _, _ := e.request.describe()
-	return requestType == protocol.TypeRead && e.sizeBytes <= maxSmallReadBytes
+func (e *exchange) classifyRead() placement.ReadClass {
+	switch requestType, _, _ := e.request.describe(); {
+	case requestType != protocol.TypeRead:
+		return placement.Listing
+	case e.sizeBytes > maxSmallReadBytes || e.findStripeNumber() != 0:
+		return placement.LargeRead
+	}
+	return placement.SmallRead
+}
+
+func (e *exchange) findStripeNumber() uint64 {
+	if request, isRead := e.request.(*readRequest); isRead {
+		return request.stripeNumber
+	}
+	return 0
 }
 
 // readFromMembers advances e.memberRead, and ends e if a member has decided the request. It returns the time by
@@ -76,17 +88,37 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 	if m.epoch != projection.Epoch {
 		e.cancelMemberRead()
 		*m = memberRead{epoch: projection.Epoch}
-		if e.callCount == 0 && e.sizeBytes <= maxSmallReadBytes {
+		if e.callCount == 0 {
 			e.askPreferredMember(projection, now)
 		}
 	}
 	if m.call.Call == nil {
 		return earlierTime(wakeTime, e.askNextMember(projection, now)), false
 	}
-	if now.Before(m.tailTime) {
-		return m.tailTime, true
+	if m.tailDelay > 0 {
+		if lateTime := e.findLateTime(m.call, m.tailDelay, now); now.Before(lateTime) {
+			return lateTime, true
+		}
+		m.tailDelay = 0
 	}
 	return wakeTime, false
+}
+
+// findLateTime returns when call will have waited for delay, unless it makes progress. A large read waits
+// only while its connection carries no data, and the link does not explain that. Its bytes then travel once.
+func (e *exchange) findLateTime(call pooledCall, delay time.Duration, now time.Time) time.Time {
+	lateTime := call.sendTime.Add(delay)
+	if now.Before(lateTime) || e.classifyRead() != placement.LargeRead {
+		return lateTime
+	}
+	activity := call.MeasureActivity()
+	idleStart := laterTime(call.sendTime, activity.LastProgress)
+	lateTime = idleStart.Add(delay)
+	// A response in the meantime shows that no data is on its way.
+	if activity.LastSign.After(idleStart) || call.IsConnecting() {
+		return lateTime
+	}
+	return laterTime(lateTime, now.Add(delay-call.MeasureStall()))
 }
 
 func countReaders(projection *cluster.Projection) int {
@@ -95,10 +127,12 @@ func countReaders(projection *cluster.Projection) int {
 
 // askPreferredMember does nothing if that is the tail.
 func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.Time) {
+	read := placement.Read{Class: e.classifyRead(), MemberCount: countReaders(projection), StripeNumber: e.findStripeNumber()}
 	rank := 0
-	e.chain.readers.update(projection.Epoch, func(selector *placement.ReaderSelector) {
-		if rank = selector.SelectFor(e.operation.ctx, countReaders(projection)); rank > 0 {
-			e.memberRead.tailTime = now.Add(selector.SelectHedgeDelay(0, e.isMeasured()))
+	e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) {
+		if rank = selector.SelectRank(e.operation.ctx, read, now); rank > 0 {
+			// A pause of either member has raised its latency, which must not lengthen the next wait.
+			e.memberRead.tailDelay = min(selector.SelectHedgeDelay(read.Class, 0), selector.SelectHedgeDelay(read.Class, rank))
 		}
 	})
 	if rank > 0 {
@@ -107,20 +141,22 @@ func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.T
 }
 
 // askNextMember asks a member that was not tried if the tail has failed, or is silent or late. Otherwise it returns when the tail will be late.
-// A large read is never late, since the client's own link may be the cause.
 func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) (wakeTime time.Time) {
 	rank, wakeTime := 1, now.Add(maxWait)
+	if e.epoch != projection.Epoch {
+		return wakeTime
+	}
 	for rank < countReaders(projection) && e.memberRead.isTried[rank] {
 		rank++
 	}
-	if rank >= countReaders(projection) || e.epoch != projection.Epoch {
+	if rank >= countReaders(projection) {
 		return wakeTime
 	}
 	isDue := e.suspicion.isSilent || e.err != nil && !e.isLocalError && !e.isInFlight()
-	if !isDue && e.isInFlight() && e.sizeBytes <= maxSmallReadBytes {
-		e.chain.readers.update(projection.Epoch, func(selector *placement.ReaderSelector) {
-			wakeTime = e.call.sendTime.Add(selector.SelectHedgeDelay(rank, e.isMeasured()))
-		})
+	if !isDue && e.isInFlight() {
+		delay := maxWait
+		e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) { delay = selector.SelectHedgeDelay(e.classifyRead(), rank) })
+		wakeTime = e.findLateTime(e.call, delay, now)
 		isDue = !now.Before(wakeTime)
 	}
 	if !isDue {
@@ -141,9 +177,10 @@ func (e *exchange) askMember(projection *cluster.Projection, rank int) {
 // finishMemberRead ends the call to a member, which has a result unless the tail has decided the request.
 func (e *exchange) finishMemberRead(now time.Time) {
 	m, c := &e.memberRead, e.operation.client
-	waitTime := now.Sub(m.call.sendTime)
+	class, waitTime := e.classifyRead(), now.Sub(m.call.sendTime)
+	m.tailDelay = 0
 	if e.isDone {
-		e.chain.readers.update(m.epoch, func(selector *placement.ReaderSelector) { selector.ObserveLoss(m.rank, waitTime) })
+		e.chain.readers.update(m.epoch, func(selector *placement.MemberSelector) { selector.ObserveLoss(class, m.rank, waitTime, now) })
 		e.cancelMemberRead()
 		return
 	}
@@ -161,26 +198,30 @@ func (e *exchange) finishMemberRead(now time.Time) {
 	if e.isDone = failure == nil || e.isDecisive(failure); e.isDone {
 		e.err = failure
 	}
-	e.chain.readers.update(m.epoch, func(selector *placement.ReaderSelector) {
+	e.chain.readers.update(m.epoch, func(selector *placement.MemberSelector) {
 		if !e.isDone {
-			selector.ObserveFailure(m.rank)
+			selector.ObserveFailure(class, m.rank, now)
 			return
 		}
-		if e.isMeasured() {
-			selector.ObserveResponse(m.rank, waitTime)
-		}
+		selector.ObserveResponse(class, m.rank, waitTime, now)
 		if e.isInFlight() {
-			selector.ObserveLoss(0, now.Sub(e.call.sendTime))
-		} else if hasTailFailed {
-			selector.ObserveFailure(0)
+			selector.ObserveLoss(class, 0, now.Sub(e.call.sendTime), now)
+		}
+		if hasTailFailed || e.suspicion.isSilent {
+			selector.ObserveFailure(class, 0, now)
 		}
 	})
 }
 
 // recordTailLatency records an answer of the tail.
-func (e *exchange) recordTailLatency(latency time.Duration) {
-	if e.isMeasured() {
-		e.chain.readers.update(e.epoch, func(selector *placement.ReaderSelector) { selector.ObserveResponse(0, latency) })
+func (e *exchange) recordTailLatency(latency time.Duration, now time.Time) {
+	e.chain.readers.update(e.epoch, func(selector *placement.MemberSelector) { selector.ObserveResponse(e.classifyRead(), 0, latency, now) })
+}
+
+// creditMemberTransfer keeps the time in which a member's connection carries data from counting against Config.Timeout.
+func (e *exchange) creditMemberTransfer() {
+	if call := e.memberRead.call; call.Call != nil && e.sizeBytes > maxSmallReadBytes {
+		e.progress.member = max(e.progress.member, call.MeasureActivity().LastProgress.Sub(call.sendTime))
 	}
 }
 

@@ -37,9 +37,6 @@ type role int
 const (
 	roleHead role = iota
 	roleTail
-	// The first two members also serve stripes of long reads.
-	roleFirstReader
-	roleSecondReader
 	roleCount
 )
 

@@ -25,6 +25,8 @@ const (
 type progressAccount struct {
 	// settled belongs to the attempts and waits that have ended, and current to the one that has not.
 	settled, current time.Duration
+	// member is the longest transfer from a member before the tail.
+	member time.Duration
 	// transferTime is how long bytes have moved on the connection of the attempt in flight.
 	transferTime                        time.Duration
 	longFailureCount, epochFailureCount int
@@ -52,7 +54,7 @@ func (a *progressAccount) settleFailure(hasNewerEpoch bool) {
 }
 
 func (e *exchange) measureProgressTime() time.Duration {
-	return e.progress.settled + e.progress.current
+	return e.progress.settled + e.progress.current + e.progress.member
 }
 
 // estimateResendTime returns what a second copy would cost. Waiting as long for the first

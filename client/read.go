@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -96,11 +97,22 @@ func (c *Client) checkRange(ctx context.Context, r fileRange) error {
 
 // readPiece returns a verified range of at most MaxBlobBytes. The caller releases it.
 func (c *Client) readPiece(ctx context.Context, r fileRange) (*buffer.Buffer, error) {
+	return c.readData(ctx, r.chain, r.newRequest(protocol.ReadData))
+}
+
+// readStripe is readPiece from the member that has the stripe with stripeIndex of the file.
+// Every client chooses the same one, so that only one page cache holds the bytes.
+func (c *Client) readStripe(ctx context.Context, r fileRange, stripeIndex uint64) (*buffer.Buffer, error) {
+	request := r.newRequest(protocol.ReadData)
+	request.stripeNumber = 1 + uint64(crc32.ChecksumIEEE([]byte(r.file))) + stripeIndex
+	return c.readData(ctx, r.chain, request)
+}
+
+func (c *Client) readData(ctx context.Context, chain uint32, request *readRequest) (*buffer.Buffer, error) {
 	if err := access.AuthorizeCaller(ctx, access.Read); err != nil {
 		return nil, err
 	}
-	request := r.newRequest(protocol.ReadData)
-	_, err := c.startOperation(ctx).callChain(r.chain, request)
+	_, err := c.startOperation(ctx).callChain(chain, request)
 	return request.data, err
 }
 
@@ -148,6 +160,8 @@ type readRequest struct {
 	protocol.ReadRequest
 	// data is the verified response. It stays nil for protocol.ReadCheck.
 	data *buffer.Buffer
+	// stripeNumber is that of placement.Read.
+	stripeNumber uint64
 	// encoding holds the encoded request without an allocation, unless its name is long.
 	encoding [128]byte
 }

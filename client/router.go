@@ -84,12 +84,11 @@ type chainLoad struct {
 	avoidance         avoidance
 	nextRecoveryProbe time.Time
 	// pollTime, unless zero, is when the client looks for a successor of pollEpoch.
-	pollTime           time.Time
-	pollEpoch          uint64
-	congestion         placement.ChainCongestion
-	peakLatency        latencyPeak
-	probes             [roleCount]probeState
-	readerFailureTimes [roleCount]time.Time
+	pollTime    time.Time
+	pollEpoch   uint64
+	congestion  placement.ChainCongestion
+	peakLatency latencyPeak
+	probes      [roleCount]probeState
 }
 
 // avoidance keeps appends away from a chain while it stays in epoch. The zero value is none.

@@ -77,9 +77,6 @@ func selectMember(projection *cluster.Projection, serverRole role) cluster.Membe
 	if serverRole == roleHead {
 		return projection.Head()
 	}
-	if index := int(serverRole - roleFirstReader); index >= 0 && index < len(projection.Members) {
-		return projection.Members[index]
-	}
 	return projection.Tail()
 }
 
@@ -147,7 +144,7 @@ func (t *topology) listChainAddresses(chain *chainView) []string {
 	addresses := listAddresses(t.clusterMap.Load().Chains[chain.id].UsableServers())
 	var secondAddress string
 	if projection := chain.projection.Load(); projection != nil {
-		secondAddress = selectMember(projection, roleSecondReader).Address
+		secondAddress = projection.Members[min(1, len(projection.Members)-1)].Address
 		for _, member := range projection.Members {
 			addresses = append(addresses, member.Address)
 		}

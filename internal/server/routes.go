@@ -217,9 +217,10 @@ func (s *Server) pageHistory(request protocol.HistoryRequest) protocol.HistoryRe
 }
 
 func (s *Server) handleConfirm(_ *session, request *transport.Request) error {
-	id, err := protocol.DecodeEpoch(request.Body.Bytes)
+	var confirm protocol.ConfirmRequest
+	err := confirm.Decode(request.Body.Bytes)
 	if err == nil {
-		request.Reply([]byte{byte(s.epochs.AnswerConfirmation(id))}, nil)
+		request.Reply(s.epochs.ExchangeWatermark(confirm).Append(nil), nil)
 	}
 	return err
 }

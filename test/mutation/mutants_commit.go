@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/batcher/batcher.go", "pending.Offset >= recordedWatermark", "false"},
 	}},
 	{"R1", "A read precedes the commit record", nameScript("TestR1NoAnswerRestsOnACommitThatIsNotRecorded"), []edit{
-		{"server/lookup/commitrecord.go", "if end == 0 {", "if end >= 0 {"},
+		{"server/lookup/commitrecord.go", "if end == 0 ||", "if end >= 0 ||"},
 	}},
 	{"R1", "A seal does not fail the writes that wait for a commit record", nameScript("TestR1SealRecordsACommitThatHasNoRecord"), []edit{
 		{"server/replication/batcher/batcher.go", "slices.Concat(b.unrecorded, b.window)", "b.window"},

@@ -106,6 +106,6 @@ var _ = registerMutants([]mutant{
 		{"server/handover/directories.go", "query.IsForKey() || ", ""},
 	}},
 	{"R7", "A manifest is read without a confirmation", tailHandoverTest, []edit{
-		{"server/tail/manifest.go", "if confirmError != nil {", "if false {"},
+		{"server/tail/tail.go", "t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error { return t.readManifest(", "func(serve func(*epoch.View) error) {\nview, _ := t.Epochs.Admit(read.Epoch)\nif err := serve(view); err != nil {\nrequest.Fail(err)\n}\n}(func(view *epoch.View) error { return t.readManifest("},
 	}},
 })

@@ -17,7 +17,7 @@ var _ = registerMutants([]mutant{
 		{"storage/cachedread.go", "!isFound || slices", "!isFound || false && slices"},
 	}},
 	{"R7", "A member reports absence at its own watermark", nameScript("TestR7MemberDoesNotDenyWhatTheTailMayHaveReturned"), []edit{
-		{"server/lookup/current.go", " || replica.IsTail()", " || true"},
+		{"server/lookup/current.go", "if exposedEnd <= view.FindReadWatermark() {", "if true {"},
 	}},
 	{"R7", "A member lists at its own watermark", nameScript("TestR7NoAnswerGoesBackwardBetweenMembers"), []edit{
 		{"server/tail/tail.go", "return t.Finder.FindCurrent(view, search)", "return t.Finder.(*lookup.Finder).FindResult(view, search)"},
@@ -36,6 +36,30 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R7", "Reads stay at a slow tail", nameScript("TestR7ClientReadsWhileTheTailIsSlow"), []edit{
 		{"../client/memberread.go", "isDue = !now.Before(wakeTime)", "wakeTime = now.Add(maxWait)"},
+	}},
+	{"R7", "A large read stays at a tail that holds it", nameScript("TestR7LargeReadLeavesATailThatHoldsIt"), []edit{
+		{"../client/memberread.go", "if !isDue && e.isInFlight() {", "if !isDue && e.isInFlight() && e.sizeBytes <= maxSmallReadBytes {"},
+	}},
+	{"R7", "A large read is repeated during its transfer", nameScript("TestR7LargeReadsOnSlowLinksAreTransferredOnce"), []edit{
+		{"../client/memberread.go", "e.classifyRead() != placement.LargeRead {", "true {"},
+	}},
+	{"R7", "A member ignores the watermark of the tail's confirmation", nameScript("TestR7MembersTogetherKnowWhatTheTailHasReturned"), []edit{
+		{"server/epoch/admission.go", "view.raiseSharedWatermark(request.Watermark)", ""},
+	}},
+	{"R7", "A member ignores the watermarks of its own confirmation", nameScript("TestR7MiddleLearnsOfReceiptsFromTheHead"), []edit{
+		{"server/epoch/visibility.go", "e.view.raiseSharedWatermark(watermark)", ""},
+	}},
+	{"R7", "The tail returns records whose commit only it knows", nameScript("TestR7TailReturnsNothingThatItCommitsDuringItsConfirmation"), []edit{
+		{"server/epoch/visibility.go", "if v.sharesWatermarks() && v.Replica.IsTail() {", "if false {"},
+	}},
+	{"R7", "The tail shares its watermark with nobody", testID{"internal/server/epoch", "TestTailNeedsAMemberBeforeItForANewWatermark"}, []edit{
+		{"server/epoch/visibility.go", "|| e.isDelivered ||", "|| true ||"},
+	}},
+	{"R7", "A member relies on some of the members before the tail", testID{"internal/server/epoch", "TestMemberNeedsTheTailOrEveryMemberBeforeIt"}, []edit{
+		{"server/epoch/visibility.go", "e.heardCount == e.view.findTailIndex()-1", "e.heardCount > 0"},
+	}},
+	{"R7", "A member behind the tail shares its watermark", testID{"internal/server/epoch", "TestOnlyThreeOrMoreMembersUpToTheTailShareWatermarks"}, []edit{
+		{"server/epoch/visibility.go", "max(cluster.ReplicaCount-1, v.Replica.Index)", "cluster.ReplicaCount-1"},
 	}},
 	{"R7", "A member behind the tail returns bytes", nameScript("TestR7MemberBehindTheTailServesNoRead"), []edit{
 		{"server/replication/replica.go", "return r.Index <=", "return true || r.Index <="},

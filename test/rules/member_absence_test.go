@@ -3,8 +3,10 @@
 package rules
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +31,7 @@ func (c *call) expectEntries() []record.Entry {
 // The tail has committed a blob and an object, and the other members do not know that.
 func TestR7NoAnswerGoesBackwardBetweenMembers(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithoutMarks(t, func(s *script) {
 		first := s.appendBlob("first")
 		s.suspendEpochChanges()
 		s.c.limitWatermarks(0)
@@ -49,9 +51,100 @@ func TestR7NoAnswerGoesBackwardBetweenMembers(t *testing.T) {
 	})
 }
 
+// expectLog checks that each kind of answer of m shows a file of expectedContent, and expectedObjectCount objects.
+func (s *script) expectLog(m *machine, file, expectedContent string, expectedObjectCount int) {
+	s.Helper()
+	expectEqual(s, "size at "+m.name, s.sendQueryTo(m, protocol.Query{Kind: protocol.QueryFiles}).expectEntries()[0].Length, uint64(len(expectedContent)))
+	chunks := s.sendQueryTo(m, protocol.Query{Kind: protocol.QueryChunks, Name: file, Range: rangeset.Range{End: record.MaxOffset}}).expectEntries()
+	expectEqual(s, "end of the chunks at "+m.name, chunks[len(chunks)-1].Range().End, uint64(len(expectedContent)))
+	for _, isDelimited := range []bool{false, true} {
+		expectEqual(s, "object count at "+m.name, len(s.sendQueryTo(m, protocol.Query{Kind: protocol.QueryObjects, Delimited: isDelimited}).expectEntries()), expectedObjectCount)
+	}
+	if read := s.sendObjectReadTo(m, "run/object"); expectedObjectCount > 0 {
+		read.expectData("content")
+	} else {
+		read.expectError(protocol.NotFound)
+	}
+}
+
+// As above, but the tail's confirmation brings its watermark to one member. Then the tail stalls.
+func TestR7MembersTogetherKnowWhatTheTailHasReturned(t *testing.T) {
+	t.Parallel()
+	for uninformedIndex := range 2 {
+		runScriptWithMarks(t, func(s *script) {
+			first, uninformed := s.appendBlob("first"), s.machines[uninformedIndex]
+			s.c.limitWatermarks(0)
+			s.c.dropFrames(protocol.TypeConfirm, uninformed)
+			s.sendWrite(s.newAppend("second"))
+			s.sendObjectWrite("run/object", "content").expectPending()
+			s.expectLog(s.c, first.File, "firstsecond", 1)
+			s.isolate(s.c)
+			for _, m := range []*machine{uninformed, s.a, s.b} {
+				s.expectLog(m, first.File, "firstsecond", 1)
+			}
+			expectEqual(s, "epoch", s.readLatestProjection().Epoch, 1)
+		})
+	}
+}
+
+// passOneFrame loses the frames of passedType that m sends after the next one.
+func (m *machine) passOneFrame(passedType protocol.Type) {
+	count := 0
+	m.filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
+		if frameType == passedType {
+			count++
+		}
+		return frameType != passedType || count == 1
+	}
+}
+
+// The head has sent receipts whose watermark the middle lacks.
+func TestR7MiddleLearnsOfReceiptsFromTheHead(t *testing.T) {
+	t.Parallel()
+	runScriptWithMarks(t, func(s *script) {
+		s.bypassChain()
+		s.sleep(settleDuration)
+		// The tail sends each watermark to the head first. The head's next batch would repeat it.
+		s.c.passOneFrame(protocol.TypeWatermark)
+		s.a.passOneFrame(protocol.TypeBatch)
+		receipt := s.appendBlob("latest")
+		s.isolate(s.c)
+		s.sendReadTo(s.b, s.readLatestProjection().ID(), receipt).expectData("latest")
+	})
+}
+
+func TestR7TailReturnsNothingThatItCommitsDuringItsConfirmation(t *testing.T) {
+	t.Parallel()
+	runScriptWithMarks(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.c.limitWatermarks(0)
+		// The confirmation waits 50 ms for the head.
+		s.c.dropFrames(protocol.TypeConfirm, s.a)
+		listing := s.sendQueryTo(s.c, protocol.Query{Kind: protocol.QueryFiles})
+		s.sleep(10 * time.Millisecond)
+		s.sendWrite(s.newAppend("second"))
+		expectEqual(s, "size at the tail", listing.expectEntries()[0].Length, first.Length)
+		s.sendRead(locateNext(first, "second")).expectData("second")
+	})
+}
+
+func TestR7MembersDoNotWaitForAMatchThatAStalledTailHasNotReturned(t *testing.T) {
+	t.Parallel()
+	runScriptWithMarks(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.isolate(s.c)
+		s.sendWrite(s.newAppend("second"))
+		s.sendObjectWrite("run/object", "content").expectPending()
+		for _, m := range []*machine{s.a, s.b} {
+			s.expectLog(m, first.File, "first", 0)
+		}
+		expectEqual(s, "epoch", s.readLatestProjection().Epoch, 1)
+	})
+}
+
 func TestR7MemberAnswersOnceItKnowsTheCommit(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithoutMarks(t, func(s *script) {
 		s.c.isSyncBlocked = true
 		s.sendObjectWrite("object", "content").expectPending()
 		read := s.sendObjectReadTo(s.b, "object").expectPending()
@@ -83,7 +176,7 @@ func TestR7MemberReportsAbsenceWhileTheTailIsStalled(t *testing.T) {
 // A member has indexed only what it has synced. A peer's index can supply the rest.
 func TestR7MemberNeedsAProofUpToItsReceivedOffset(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithoutMarks(t, func(s *script) {
 		s.appendBlob("first")
 		s.suspendEpochChanges()
 		for _, m := range s.machines {
@@ -127,5 +220,61 @@ func TestR7ClientReadsWhileTheTailIsSlow(t *testing.T) {
 			request()
 			expectEqual(s, "the request took under 0.7 s", s.scheduler.Now()-start < 700*time.Millisecond, true)
 		}
+	})
+}
+
+// measureLargeReads reads a new blob readCount times after impair. It returns the duration of each read, and the bytes that all members have served.
+func (s *script) measureLargeReads(readCount int, impair func()) (durations []time.Duration, servedBytes uint64) {
+	c, ctx := s.newClient(), context.Background()
+	blob := bytes.Repeat([]byte("L"), largeReadBytes)
+	receipt, err := c.Append(ctx, "prefix", blob)
+	s.requireNoError(err)
+	s.sleep(settleDuration)
+	impair()
+	for range readCount {
+		start := s.scheduler.Now()
+		data, err := c.ReadReceipt(ctx, receipt)
+		s.requireNoError(err)
+		expectEqual(s, "the data is right", bytes.Equal(data, blob), true)
+		durations = append(durations, s.scheduler.Now()-start)
+	}
+	for _, m := range s.machines {
+		servedBytes += m.getStatus().Counters.ReadBytes
+	}
+	return durations, servedBytes
+}
+
+const largeReadBytes = 1 << 20
+
+func TestR7LargeReadLeavesATailThatHoldsIt(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		durations, _ := s.measureLargeReads(2, func() {
+			s.c.dropFrames(protocol.TypeConfirm)
+			s.c.isRegistryUnreachable = true
+			s.c.registryDelay = observationDuration
+		})
+		if durations[0] > 700*time.Millisecond || durations[1] > 200*time.Millisecond {
+			s.Fatalf("the reads took %v, expected at most 0.7 s and then 0.2 s", durations)
+		}
+	})
+}
+
+func TestR7LargeReadsLeaveASlowLinkOfTheTailWithoutASecondTransfer(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		durations, servedBytes := s.measureLargeReads(3, func() { s.c.host.BytesPerSecond = largeReadBytes / 2 })
+		expectEqual(s, "served bytes", servedBytes, 3*largeReadBytes)
+		if slices.Max(durations[1:]) > 200*time.Millisecond {
+			s.Fatalf("the reads took %v, expected at most 0.2 s after the first", durations)
+		}
+	})
+}
+
+func TestR7LargeReadsOnSlowLinksAreTransferredOnce(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		_, servedBytes := s.measureLargeReads(5, func() { limitLinks(s.machines...) })
+		expectEqual(s, "served bytes", servedBytes, 5*largeReadBytes)
 	})
 }

@@ -25,9 +25,14 @@ func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
 		receipt := s.appendBlob("first")
 		s.c.isSyncBlocked = true
 		s.sendWrite(s.newAppend("uncommitted")).expectPending()
+		// Only confirmations with watermarks show that the tail has not returned the blob.
+		expected := protocol.Unavailable
+		if s.hasMarks {
+			expected = protocol.Unwritten
+		}
 		for _, m := range []*machine{s.a, s.b} {
 			expectEqual(s, m.name+" holds the blob", m.holdsPayload("uncommitted"), true)
-			s.sendReadTo(m, s.readLatestProjection().ID(), locateNext(receipt, "uncommitted")).expectError(protocol.Unavailable)
+			s.sendReadTo(m, s.readLatestProjection().ID(), locateNext(receipt, "uncommitted")).expectError(expected)
 		}
 	})
 }
@@ -67,6 +72,11 @@ func checkMembersBehindTheWatermark(t *testing.T, run func(*testing.T, func(*scr
 		checkTailRead(s.sendRead(second))
 		check := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadCheck, Name: second.File, Offset: second.Offset, Length: second.Length}
 		for _, m := range []*machine{s.a, s.b} {
+			if s.hasMarks {
+				s.sendReadTo(m, epoch, second).expectData("second")
+				s.send(m, protocol.TypeRead, check.Append(nil)).expectReply()
+				continue
+			}
 			for _, pending := range []*call{s.sendReadTo(m, epoch, second), s.send(m, protocol.TypeRead, check.Append(nil))} {
 				pending.expectError(protocol.Unavailable)
 			}

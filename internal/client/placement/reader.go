@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // See journal/member-reads.md.
 const (
@@ -76,20 +73,4 @@ func (s *ReaderSelector) ObserveLoss(rank int, waitTime time.Duration) {
 // ObserveFailure records that the member at rank could not answer.
 func (s *ReaderSelector) ObserveFailure(rank int) {
 	s.ObserveLoss(rank, minReadHedgeDelay/hedgeMultiple)
-}
-
-type readerKey struct{}
-
-// WithReader makes the small reads of ctx go first to the member whose rank is number modulo the member
-// count. The checkers use it to compare the answers of all members.
-func WithReader(ctx context.Context, number int) context.Context {
-	return context.WithValue(ctx, readerKey{}, number)
-}
-
-// SelectFor is Select, unless ctx has a reader.
-func (s *ReaderSelector) SelectFor(ctx context.Context, memberCount int) (rank int) {
-	if number, isSet := ctx.Value(readerKey{}).(int); isSet {
-		return number % memberCount
-	}
-	return s.Select(memberCount)
 }

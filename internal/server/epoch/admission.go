@@ -63,6 +63,18 @@ func (t *Tracker) waitForEpoch(number uint64) {
 	t.adopted.WaitUntil(t.Runtime, &t.mutex, adoptionTimeout, func() bool { return t.View().History.Length() >= number })
 }
 
+// ExchangeWatermark is AnswerConfirmation that also takes the watermark of request, and returns this member's.
+func (t *Tracker) ExchangeWatermark(request protocol.ConfirmRequest) protocol.ConfirmAnswer {
+	answer := protocol.ConfirmAnswer{Response: t.AnswerConfirmation(request.Epoch)}
+	if view := t.View(); request.HasWatermark && answer.Response == protocol.ConfirmServing && view.Projection.ID() == request.Epoch {
+		if !view.Replica.IsTail() {
+			view.raiseSharedWatermark(request.Watermark)
+		}
+		answer.Watermark, answer.HasWatermark = view.findKnownWatermark(), true
+	}
+	return answer
+}
+
 // AnswerConfirmation is this server's answer to a peer that is confirming an epoch.
 func (t *Tracker) AnswerConfirmation(id cluster.EpochID) protocol.ConfirmResponse {
 	t.mutex.Lock()

@@ -71,7 +71,7 @@ func (t *Tracker) runConfirmations() {
 			return
 		}
 		view, wedgeCount := t.View(), t.wedgeCount.Load()
-		isConfirmed := view.IsServing() && t.confirmEpoch(view.Projection) && view.IsServing()
+		isConfirmed := view.IsServing() && t.confirmEpoch(view) && view.IsServing()
 		if isConfirmed {
 			t.clearedWedgeCount.Store(wedgeCount)
 		} else {
@@ -92,7 +92,9 @@ type confirmation struct {
 	*Config
 	projection *cluster.Projection
 	progress   platform.Signal
-	calls      []*transport.Call
+	calls      []confirmationCall
+	// exchange is nil unless the requests carry a watermark.
+	exchange *watermarkExchange
 	// timeout is confirmationTimeout plus the longest round trip to a peer that was asked and is not silent.
 	timeout time.Duration
 	// The counts of peers that gave each answer, and of those that failed.
@@ -102,9 +104,27 @@ type confirmation struct {
 	registryAnswer atomic.Pointer[bool]
 }
 
-func (t *Tracker) confirmEpoch(projection *cluster.Projection) bool {
-	c := &confirmation{Config: &t.Config, projection: projection, progress: t.Runtime.NewSignal(), timeout: confirmationTimeout}
+type confirmationCall struct {
+	*transport.Call
+	// memberIndex is negative for a server that is no member.
+	memberIndex int
+}
+
+func (t *Tracker) confirmEpoch(view *View) (isConfirmed bool) {
+	c := &confirmation{Config: &t.Config, projection: view.Projection, progress: t.Runtime.NewSignal(), timeout: confirmationTimeout}
 	defer c.abandonCalls()
+	if view.sharesWatermarks() {
+		c.exchange = &watermarkExchange{view: view, sentWatermark: view.findKnownWatermark()}
+	}
+	isConfirmed = t.waitForAnswers(c)
+	if isConfirmed && c.exchange != nil {
+		c.exchange.finish()
+	}
+	return isConfirmed
+}
+
+func (t *Tracker) waitForAnswers(c *confirmation) (isConfirmed bool) {
+	projection := c.projection
 	c.askPeers(true)
 	start, hasAskedRegistry := t.Runtime.Now(), false
 	for {
@@ -117,7 +137,7 @@ func (t *Tracker) confirmEpoch(projection *cluster.Projection) bool {
 		case projection.IsWritable() && c.answerCounts[protocol.ConfirmServing] == len(projection.Members)-1:
 			t.confirmer.usedRegistry = false
 			return true
-		case isRegistryCurrent != nil && *isRegistryCurrent && (hasSecondServer || !projection.IsWritable()):
+		case isRegistryCurrent != nil && *isRegistryCurrent && (hasSecondServer || !projection.IsWritable()) && c.exchange.isSufficient():
 			if !t.confirmer.usedRegistry {
 				t.Logger.Debug("epoch confirmed through the registry", "epoch", projection.Epoch)
 			}
@@ -142,9 +162,14 @@ func (c *confirmation) askPeers(isMember bool) {
 	if !c.projection.IsWritable() {
 		return
 	}
+	request := protocol.ConfirmRequest{Epoch: c.projection.ID()}
+	if c.exchange != nil {
+		request.Watermark, request.HasWatermark = c.exchange.sentWatermark, true
+	}
+	body := request.Append(nil)
 	for _, peer := range c.Topology.Snapshot().Peers {
-		if isMember == (c.projection.FindMember(peer.Name) >= 0) {
-			c.calls = append(c.calls, peer.Control.Start(protocol.TypeConfirm, protocol.AppendEpoch(nil, c.projection.ID()), nil, c.progress))
+		if memberIndex := c.projection.FindMember(peer.Name); isMember == (memberIndex >= 0) {
+			c.calls = append(c.calls, confirmationCall{peer.Control.Start(protocol.TypeConfirm, body, nil, c.progress), memberIndex})
 			if !peer.IsSilent() {
 				c.timeout = max(c.timeout, confirmationTimeout+peer.Control.RoundTrip())
 			}
@@ -166,14 +191,22 @@ func (c *confirmation) collectAnswers() {
 			continue
 		}
 		body, err := call.Finish()
-		if err == nil && len(body.Bytes) == 1 && int(body.Bytes[0]) < len(c.answerCounts) {
-			c.answerCounts[body.Bytes[0]]++
-		} else {
+		var answer protocol.ConfirmAnswer
+		if err != nil || answer.Decode(body.Bytes) != nil {
 			c.failureCount++
+		} else {
+			c.recordAnswer(call.memberIndex, answer)
 		}
 		body.Release()
 	}
 	c.calls = pending
+}
+
+func (c *confirmation) recordAnswer(memberIndex int, answer protocol.ConfirmAnswer) {
+	c.answerCounts[answer.Response]++
+	if c.exchange != nil {
+		c.exchange.recordAnswer(memberIndex, answer.Watermark, answer.HasWatermark)
+	}
 }
 
 func (c *confirmation) abandonCalls() {

@@ -18,13 +18,15 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// View is a server's state in one epoch. Only its replica changes.
+// View is a server's state in one epoch. Only its replica and its visibility change.
 type View struct {
 	History *cluster.History
 	// Projection is the last of History. It is nil before epoch 1.
 	Projection *cluster.Projection
 	// Replica is nil unless this process has served in the epoch.
 	Replica *replication.Replica
+
+	visibility visibility
 }
 
 // IsServing reports whether this process is an unsealed member.

@@ -19,7 +19,7 @@ const forwardTimeout = 6 * time.Second
 // packs, and returns its length. It proves nothing about the rest. It fails only if the disk's
 // queue refuses the client. view must have a replica.
 func (f *Finder) ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error) {
-	watermark := view.Replica.Watermark()
+	watermark := view.FindReadWatermark()
 	count, err = f.Store.ReadArchived(requester, name, offset, destination, func(log cluster.EpochID) uint64 { return view.History.VisibleLength(log, watermark) })
 	// Only the tail forwards, so that no read circulates.
 	if refusal := convertRefusal(err); err == nil || refusal != nil || !view.Replica.IsTail() {

@@ -24,7 +24,7 @@ func waitForCommitRecord(view *epoch.View, entries []record.Entry) error {
 			end = max(end, location.Batch.End)
 		}
 	}
-	if end == 0 {
+	if end == 0 || end <= view.FindRecordedWatermark() {
 		return nil
 	}
 	return waitForLog(view, end, view.Replica.WaitForCommitRecord)

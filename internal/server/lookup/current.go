@@ -1,8 +1,8 @@
 package lookup
 
-// A member before the tail learns of a commit late, so its watermark proves no absence. It has received
-// every committed batch, however. If a search has the same result at its watermark and at its received
-// offset, it has that result at every offset between them, and so at the tail. See journal/member-reads.md.
+// A member before the tail learns of a commit late. Usually its confirmation has brought the watermark that covers
+// every earlier answer. Otherwise it knows only an upper bound. If a search has the same result at its watermark and
+// at that bound, it has that result at every offset between them. See journal/member-reads.md.
 
 import (
 	"slices"
@@ -16,28 +16,30 @@ import (
 // promptCommitDelay is the age of the oldest uncommitted batch up to which a search waits for the commit, which saves a query.
 const promptCommitDelay = 50 * time.Millisecond
 
-// FindCurrent is FindResult for a client's read, on the tail or a member before it. The result includes
-// every record that any member had returned, and every record that had a receipt, before the call.
+// FindCurrent is FindResult for a client's read, on the tail or a member before it. It must follow a confirmation. The
+// result includes every record that any member had returned, and every record that had a receipt, before that started.
 func (f *Finder) FindCurrent(view *epoch.View, search Search) (result Result, err error) {
-	replica := view.Replica
-	if search.EndEpoch != 0 || replica.IsTail() {
+	search.isForReader = true
+	if search.EndEpoch != 0 {
 		return f.FindResult(view, search)
 	}
-	watermark := replica.Watermark()
+	replica, exposedEnd := view.Replica, view.FindExposedEnd()
+	if exposedEnd <= view.FindReadWatermark() {
+		return f.FindResult(view, search)
+	}
 	if search.IsSufficient != nil {
 		result, err = f.FindResult(view, search)
-		if err == nil && search.IsSufficient(result.Entries) && !result.MayBeSuperseded || watermark >= replica.Received() {
-			return result, err
+		if err == nil && search.IsSufficient(result.Entries) && !result.MayBeSuperseded {
+			return result, nil
 		}
 	}
-	received := replica.Received()
-	if replica.WaitForWatermark(received, promptCommitDelay-f.Runtime.Now().Sub(replica.FindOldestPendingTime())) {
+	if replica.WaitForWatermark(exposedEnd, promptCommitDelay-f.Runtime.Now().Sub(replica.FindOldestPendingTime())) {
 		return f.FindResult(view, search)
 	}
-	if result, err = f.FindResult(view, search); err == nil && f.hasResultAt(view, search, received, result) {
+	if result, err = f.FindResult(view, search); err == nil && f.hasResultAt(view, search, exposedEnd, result) {
 		return result, nil
 	}
-	if err := waitForLog(view, received, replica.WaitForWatermark); err != nil {
+	if err := waitForLog(view, exposedEnd, replica.WaitForWatermark); err != nil {
 		return Result{}, err
 	}
 	return f.FindResult(view, search)

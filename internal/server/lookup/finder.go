@@ -51,6 +51,8 @@ type Search struct {
 	IsProofOptional bool
 	// isMissExpected saves the query without a proof that otherwise comes first.
 	isMissExpected bool
+	// isForReader limits the current log by epoch.View.FindReadWatermark.
+	isForReader bool
 	// uncommittedEnd, if it exceeds the watermark, makes the current log visible up to it. No client may get that result.
 	uncommittedEnd uint64
 }
@@ -107,8 +109,10 @@ func repeatAfterLoss(search func() error) error {
 
 func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query, OmitsLostRuns: search.OmitsLostRuns}
-	if search.EndEpoch == 0 {
-		request.Watermark = max(view.Replica.Watermark(), search.uncommittedEnd)
+	if search.EndEpoch == 0 && search.isForReader {
+		request.Watermark = max(view.FindReadWatermark(), search.uncommittedEnd)
+	} else if search.EndEpoch == 0 {
+		request.Watermark = view.Replica.Watermark()
 	}
 	if search.IsSufficient != nil && !search.isMissExpected {
 		// A positive answer needs no coverage.

@@ -18,7 +18,7 @@ import (
 
 // ReadCached is storage.Store.ReadCached for the records whose commit is recorded. view must have a replica.
 func (f *Finder) ReadCached(view *epoch.View, name string, offset uint64, destination []byte) (isFilled bool) {
-	watermark := view.Replica.RecordedWatermark()
+	watermark := min(view.FindReadWatermark(), view.FindRecordedWatermark())
 	return f.Store.ReadCached(name, offset, destination, func(log cluster.EpochID) uint64 { return view.History.VisibleLength(log, watermark) })
 }
 

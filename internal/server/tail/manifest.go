@@ -1,12 +1,10 @@
 package tail
 
 import (
-	"context"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -23,29 +21,10 @@ type foundObject struct {
 	manifest []byte
 }
 
-// readManifest replies unless it returns an error. It searches while the epoch is being confirmed,
-// so that the round trip to an earlier owner adds little latency.
-func (t *Tail) readManifest(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool, arrival time.Time) error {
-	view, err := t.Epochs.Admit(read.Epoch)
-	if err == nil {
-		err = t.checkRole(view)
-	}
-	if err != nil {
-		return err
-	}
-	var confirmError error
-	confirmed := t.Runtime.NewSignal()
-	t.Epochs.StartConfirmation(view, func(result error) {
-		confirmError = result
-		confirmed.Notify()
-	})
-	platform.GrowStack()
+// readManifest replies unless it returns an error. The epoch of view is confirmed.
+func (t *Tail) readManifest(view *epoch.View, request *transport.Request, read *protocol.ReadRequest, mayReadContent bool, arrival time.Time) error {
 	requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 	object, err := t.findObject(requester, view, read.Name)
-	confirmed.Wait(context.Background(), platform.NoTimeout)
-	if confirmError != nil {
-		return confirmError
-	}
 	if err != nil {
 		return err
 	}

@@ -91,11 +91,7 @@ func (t *Tail) checkRole(view *epoch.View) error {
 func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
 	arrival := t.Runtime.Now()
 	if read.Mode == protocol.ReadManifest {
-		t.Runtime.Go(func() {
-			if err := t.readManifest(request, read, mayReadContent, arrival); err != nil {
-				request.Fail(err)
-			}
-		})
+		t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error { return t.readManifest(view, request, read, mayReadContent, arrival) })
 		return
 	}
 	if read.Mode.ReturnsFileData() {

@@ -101,13 +101,6 @@ const (
 	ConfirmServing
 )
 
-// DecodeEpoch decodes a body that is only an epoch.
-func DecodeEpoch(body []byte) (cluster.EpochID, error) {
-	decoder := codec.NewDecoder(body)
-	id := ReadEpoch(decoder)
-	return id, finishDecoding(decoder, "epoch")
-}
-
 // DecodeOffset decodes a body that is only a log offset.
 func DecodeOffset(body []byte) (uint64, error) {
 	decoder := codec.NewDecoder(body)

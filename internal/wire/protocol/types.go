@@ -56,7 +56,7 @@ const (
 // Requests between the servers of a chain.
 const (
 	TypeHeartbeat Type = 50 // Heartbeat, Heartbeat
-	TypeConfirm   Type = 51 // epoch, ConfirmResponse
+	TypeConfirm   Type = 51 // ConfirmRequest, ConfirmAnswer
 	TypeSeal      Type = 52 // SealRequest, SealResponse
 	TypeFill      Type = 53 // FillRequest, empty
 	TypeAdopt     Type = 54 // cluster.Projection, empty

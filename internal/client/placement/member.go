@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"context"
+	"time"
+)
+
+// ReadClass tells what the latency of a request says about a member.
+type ReadClass int
+
+const (
+	// SmallRead has a latency that shows the member's load.
+	SmallRead ReadClass = iota
+	// Listing follows the small reads, but may itself read many indexes.
+	Listing
+	// LargeRead has a latency that depends on the links too.
+	LargeRead
+)
+
+// Read describes a request that any of MemberCount members can answer.
+type Read struct {
+	Class       ReadClass
+	MemberCount int
+	// StripeNumber, unless zero, assigns a LargeRead to a member. A pack is on one
+	// disk of each member, so the tail alone would deliver one disk's rate. See journal/disk-scheduler.md.
+	StripeNumber uint64
+}
+
+// MemberSelector chooses the member of one chain that gets a request, and when another one gets it
+// too. The zero value is ready for use. It is not safe for concurrent use.
+type MemberSelector struct {
+	small ReaderSelector
+	large LargeReaderSelector
+}
+
+type readerKey struct{}
+
+// WithReader makes the reads of ctx go first to the member whose rank is number modulo the member
+// count. The checkers use it to compare the answers of all members.
+func WithReader(ctx context.Context, number int) context.Context {
+	return context.WithValue(ctx, readerKey{}, number)
+}
+
+// SelectRank returns the member that gets read first.
+func (s *MemberSelector) SelectRank(ctx context.Context, read Read, now time.Time) (rank int) {
+	if number, isSet := ctx.Value(readerKey{}).(int); isSet {
+		return number % read.MemberCount
+	}
+	if read.Class != LargeRead {
+		return s.small.Select(read.MemberCount)
+	}
+	return s.large.Select(int(read.StripeNumber%uint64(read.MemberCount)), read.MemberCount, now)
+}
+
+// SelectHedgeDelay returns how long a request waits for another member before it also asks the one at rank.
+func (s *MemberSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
+	if class == LargeRead {
+		return s.large.SelectHedgeDelay(rank)
+	}
+	return s.small.SelectHedgeDelay(rank, class == SmallRead)
+}
+
+// ObserveResponse records the latency of an answer.
+func (s *MemberSelector) ObserveResponse(class ReadClass, rank int, latency time.Duration, now time.Time) {
+	switch class {
+	case SmallRead:
+		s.small.ObserveResponse(rank, latency)
+	case LargeRead:
+		s.large.ObserveResponse(rank, latency, now)
+	case Listing:
+	}
+}
+
+// ObserveLoss records that the member at rank had not answered after waitTime, when another one did.
+func (s *MemberSelector) ObserveLoss(class ReadClass, rank int, waitTime time.Duration, now time.Time) {
+	if class == LargeRead {
+		s.large.ObserveLoss(rank, waitTime, now)
+	} else {
+		s.small.ObserveLoss(rank, waitTime)
+	}
+}
+
+// ObserveFailure records that the member at rank could not answer.
+func (s *MemberSelector) ObserveFailure(class ReadClass, rank int, now time.Time) {
+	if class == LargeRead {
+		s.large.ObserveFailure(rank, now)
+	} else {
+		s.small.ObserveFailure(rank)
+	}
+}
