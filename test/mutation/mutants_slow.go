@@ -26,7 +26,10 @@ var _ = registerMutants([]mutant{
 		{"server/membership/slow.go", "isOutside && o.cpu.isSuspected()", "false"},
 	}},
 	{"P5", "A starved member is removed although the others are no faster", testID{"internal/server/membership", "TestMemberStaysUnlessEveryOtherIsKnownToBeMuchFaster"}, []edit{
-		{"server/membership/slow.go", "other.CPUAvailability > slowCPUFactor*o.heartbeat.CPUAvailability", "true"},
+		{"server/membership/slow.go", "candidate.CPUAvailability > slowCPUFactor*starved.CPUAvailability", "true"},
+	}},
+	{"P5", "A saturated head is removed although it gets as much CPU time as its peers", testID{"internal/server/membership", "TestHeadThatSpreadsItsCPUTimeOverProcessorsStaysIfThePeersHaveTheSameLimit"}, []edit{
+		{"server/membership/slow.go", "if isLimited && candidate", "if false && isLimited && candidate"},
 	}},
 	{"P5", "A starved member is removed before each other has a result", testID{"internal/server/membership", "TestMemberStaysUnlessEveryOtherIsKnownToBeMuchFaster"}, []edit{
 		{"server/membership/slow.go", "case o.cpu.isComplete && (", "case ("},

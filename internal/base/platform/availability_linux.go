@@ -7,7 +7,7 @@ import (
 
 // MeasureCPUAvailability implements CPUTester. The process's other tasks interrupt the test
 // only if they occupy all of its processors, which its CPU time then shows.
-func (System) MeasureCPUAvailability(duration time.Duration) float64 {
+func (System) MeasureCPUAvailability(duration time.Duration) CPUTestResult {
 	// maxStep is the longest time between two readings of the clock that counts as running.
 	const maxStep = 200 * time.Microsecond
 	start, startCPUTime, processorCount := time.Now(), measureCPUTime(), runtime.GOMAXPROCS(0)
@@ -22,6 +22,6 @@ func (System) MeasureCPUAvailability(duration time.Duration) float64 {
 			runtime.Gosched()
 		}
 	}
-	perProcessor := (measureCPUTime() - startCPUTime) / time.Duration(processorCount)
-	return min(float64(max(running, perProcessor))/float64(elapsed), 1)
+	cores := float64(measureCPUTime()-startCPUTime) / float64(elapsed)
+	return CPUTestResult{Availability: min(max(float64(running)/float64(elapsed), cores/float64(processorCount)), 1), Cores: cores}
 }

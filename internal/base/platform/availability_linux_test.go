@@ -25,7 +25,7 @@ func TestCPUAvailabilityExcludesTheTimeInWhichTheProcessIsStopped(t *testing.T) 
 	go func() {
 		availability := 1.0
 		for close(isStarted); ; {
-			availability = min(availability, System{}.MeasureCPUAvailability(200*time.Millisecond))
+			availability = min(availability, System{}.MeasureCPUAvailability(200*time.Millisecond).Availability)
 			select {
 			case <-isDone:
 				lowest <- availability

@@ -48,12 +48,12 @@ func (m *Manager) startCPUTest() {
 	}
 }
 
-func (m *Manager) finishCPUTest(availability float64) {
-	m.Logger.Debug("tested the processor", "availability", availability)
+func (m *Manager) finishCPUTest(result platform.CPUTestResult) {
+	m.Logger.Debug("tested the processor", "availability", result.Availability, "cores", result.Cores)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.monitor.Tick(m.Runtime.Now())
-	m.monitor.FinishCPUTest(availability)
+	m.monitor.FinishCPUTest(result.Availability, result.Cores)
 	m.tickSignal.Notify()
 	m.wakeHeartbeats()
 }

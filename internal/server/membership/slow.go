@@ -20,6 +20,8 @@ const (
 
 	// A processor is slow while every other member measures over slowCPUFactor times its availability.
 	slowCPUFactor = 3
+	// A member below minUnlimitedAvailability would get no more CPU time than in its test, so that time counts too.
+	minUnlimitedAvailability = 0.8
 
 	// maxSlowTimeFactor times the failure timeout bounds cpuComparison.slowTime.
 	maxSlowTimeFactor = 2
@@ -43,9 +45,9 @@ const (
 
 // cpuTestState holds this server's tests of its own processor.
 type cpuTestState struct {
-	isTesting    bool
-	availability float64
-	endedAt      time.Time
+	isTesting           bool
+	availability, cores float64
+	endedAt             time.Time
 	// lateAt is when the last late timer fired, and repeatedLateAt the last one that followed another.
 	lateAt, repeatedLateAt time.Time
 	lateness               time.Duration
@@ -116,14 +118,15 @@ func (m *Monitor) StartCPUTest() (duration time.Duration, isDue bool) {
 }
 
 // FinishCPUTest records the result of the test that StartCPUTest requested.
-func (m *Monitor) FinishCPUTest(availability float64) {
-	m.cpuTest.isTesting, m.cpuTest.availability, m.cpuTest.endedAt = false, availability, m.now
+func (m *Monitor) FinishCPUTest(availability, cores float64) {
+	t := &m.cpuTest
+	t.isTesting, t.availability, t.cores, t.endedAt = false, availability, cores, m.now
 }
 
 // AddCPUState adds the result of a recent test to this server's heartbeat.
 func (m *Monitor) AddCPUState(heartbeat *protocol.Heartbeat) {
 	if m.hasCPUResult(0) {
-		heartbeat.CPUAvailability = m.cpuTest.availability
+		heartbeat.CPUAvailability, heartbeat.CPUCores = m.cpuTest.availability, m.cpuTest.cores
 	}
 }
 
@@ -138,6 +141,16 @@ func (m *Monitor) hasCPUResult(duration time.Duration) bool {
 // isStarved reports whether a CPU availability is known, and so low that its server may be slow.
 func isStarved(availability float64) bool { return availability > 0 && availability*slowCPUFactor < 1 }
 
+// hasMuchFasterCPU reports whether candidate would get much more CPU time than starved for the same work. Under equal
+// limits, a head that uses several processors has a low availability, although it gets as much time as its peers.
+func hasMuchFasterCPU(candidate, starved *protocol.Heartbeat) bool {
+	isLimited := candidate.CPUAvailability < minUnlimitedAvailability && candidate.CPUCores > 0
+	if isLimited && candidate.CPUCores <= slowCPUFactor*starved.CPUCores {
+		return false
+	}
+	return candidate.CPUAvailability > slowCPUFactor*starved.CPUAvailability
+}
+
 // updateSlowTimers compares a server with the other members.
 func (m *Monitor) updateSlowTimers(name string) {
 	o := m.findObservation(name)
@@ -147,7 +160,7 @@ func (m *Monitor) updateSlowTimers(name string) {
 	for _, member := range others {
 		other := &m.findObservation(member.Name).heartbeat
 		hasSlowDisk = hasSlowDisk && o.heartbeat.DiskLatency > slowDiskFactor*other.DiskLatency
-		cpu.isSlower = cpu.isSlower && (other.CPUAvailability == 0 || other.CPUAvailability > slowCPUFactor*o.heartbeat.CPUAvailability)
+		cpu.isSlower = cpu.isSlower && (other.CPUAvailability == 0 || hasMuchFasterCPU(other, &o.heartbeat))
 		cpu.isComplete = cpu.isComplete && other.CPUAvailability > 0
 	}
 	m.runTimer(&o.slowDiskSince, hasSlowDisk)

@@ -67,6 +67,34 @@ func TestMemberStaysUnlessEveryOtherIsKnownToBeMuchFaster(t *testing.T) {
 	}
 }
 
+func TestHeadThatSpreadsItsCPUTimeOverProcessorsStaysIfThePeersHaveTheSameLimit(t *testing.T) {
+	type result struct{ availability, cores float64 }
+	for name, testCase := range map[string]struct {
+		head, peer result
+		isRemoved  bool
+	}{
+		"equal quotas":            {result{0.02, 0.1}, result{0.1, 0.12}, false},
+		"shared cores":            {result{0.15, 0.9}, result{0.6, 0.7}, false},
+		"stopped on many cores":   {result{0.1, 0.8}, result{1, 1.3}, true},
+		"stopped on shared cores": {result{0.04, 0.04}, result{0.4, 0.4}, true},
+		"peers without cpu_cores": {result{0.02, 0.1}, result{0.5, 0}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "b", "a", "b", "c")
+			f.adjust = func(heartbeat *protocol.Heartbeat) {
+				measured := testCase.peer
+				if heartbeat.Name == "a" {
+					measured = testCase.head
+				}
+				heartbeat.CPUAvailability, heartbeat.CPUCores = measured.availability, measured.cores
+			}
+			if plan, _ := f.runUntilPlan(time.Minute); (plan != nil) != testCase.isRemoved {
+				t.Errorf("plan = %+v, expected a removal: %t", plan, testCase.isRemoved)
+			}
+		})
+	}
+}
+
 func TestStarvedMemberStaysIfOnlyOneOtherServerAnswers(t *testing.T) {
 	f := newFixture(t, "b", "a", "b")
 	f.silent = []string{"c"}
@@ -97,7 +125,7 @@ func (f *fixture) countCPUTests(duration, lateness time.Duration, availability f
 		f.runUntilPlan(step)
 		f.monitor.RecordTimer(start, step-lateness)
 		if _, isDue := f.monitor.StartCPUTest(); isDue {
-			f.monitor.FinishCPUTest(availability)
+			f.monitor.FinishCPUTest(availability, availability)
 			count++
 		}
 	}

@@ -60,6 +60,8 @@ type Heartbeat struct {
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
 	// CPUAvailability is the recent fraction of the time in which the process could run, or zero if it has not measured that.
 	CPUAvailability float64 `json:"cpu_availability,omitempty"`
+	// CPUCores is the CPU time of the process during that measurement, divided by its duration, or zero.
+	CPUCores float64 `json:"cpu_cores,omitempty"`
 	// HasFailed is true if a write failed recently, the server has halted, or CertificateError is set.
 	HasFailed bool `json:"has_failed,omitempty"`
 	// IsLogUnwritable is true if every log disk has failed, and so has the last test write. The server can still report to a seal.
