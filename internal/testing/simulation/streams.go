@@ -86,12 +86,6 @@ func generateFrame(source, number int) []byte {
 }
 
 func (s *simulation) startStreams() error {
-	// A client's timeouts follow its first latencies, which must not include the wait for the first epoch.
-	if s.profile.limitsFrameLatency {
-		if err := s.waitUntil(convergenceTimeout, s.checkConvergence); err != nil {
-			return err
-		}
-	}
 	for index := range s.profile.instrumentCount {
 		i := &instrument{prefix: fmt.Sprint("frames/", index), host: s.network.AddHost(fmt.Sprint("instrument-", index)), position: []byte(`{"version":1}`)}
 		if index == 0 || s.DrawBool(0.3) {

@@ -50,8 +50,7 @@ func TestStreamsWaitForNoPausedServer(t *testing.T) {
 		p := drawStreamProfile(s)
 		p.faults, p.injectorCount, p.chainCount, p.limitsFrameLatency = []*fault{&shortPauseFault}, 1, pick(s, 2, 3), true
 		p.isBenign, p.isLossy, p.hasSpare, p.hasUpgrade, p.hasSeekLimitedLog = true, false, false, false, false
-		// With a slower network, a burst of frames takes most of the limit without any fault.
-		p.failureTimeout, p.maxNetworkLatency = 0, min(p.maxNetworkLatency, time.Millisecond)
+		p.failureTimeout = 0
 		return p
 	}
 	runSeeds(t, createProfile, *seedCount/20, []string{"stream: latency checked", "stream: lag checked"})
