@@ -311,8 +311,10 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 		switch cause := o.checkExpiry(now); {
 		case m != nil && m.Version >= minimumVersion:
 			if isFirstDiscovery {
-				o.client.router.recordDiscovery(now.Sub(start))
-				o.extendDeadline(o.deadline, min(t.mapPoller.getAnswerDuration(), now.Sub(start)))
+				// The rest of the wait was an outage or a silent endpoint, and is no sample of the latency.
+				answerDuration := min(t.mapPoller.getAnswerDuration(), now.Sub(start))
+				o.client.router.recordDiscovery(answerDuration)
+				o.extendDeadline(o.deadline, answerDuration)
 			}
 			return m, nil
 		case cause != nil:
@@ -320,7 +322,7 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 		case outcome.isFatal():
 			return nil, outcome.err
 		case o.isWrite && outcome.hasDialFailure:
-			// The wait is an outage, not a sample of the latency.
+			// The refusals of an outage do not count towards refusalTimeout.
 			start = now
 		case m == nil && outcome.isAllRefused && now.Sub(start) >= refusalTimeout:
 			return nil, outcome.err
