@@ -2,10 +2,10 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"admission", "A retry does not wait for a first attempt in the backlog", testID{"internal/server/replication/batcher", "TestWaitForSubmittedCoversTheBacklog"}, []edit{
-		{"server/replication/batcher/backlog.go", "return len(b.turns) > 0 && b.firstSubmission <= submission", "return false"},
+		{"server/replication/batcher/backlog.go", "return b.writeCount > 0 && b.firstSubmission <= submission", "return false"},
 	}},
 	{"admission", "One client fills the write queue", testID{"internal/server/replication/batcher", "TestClientsTakeTurnsInTheQueue"}, []edit{
-		{"server/replication/batcher/backlog.go", "if t.run.startTime != other.run.startTime {", "if false {"},
+		{"server/replication/batcher/clientheap.go", "if a.time != b.time {", "if false {"},
 	}},
 	{"admission", "A pool serves its waiters in arrival order", testID{"internal/base/admission", "TestPoolServesClientThatHoldsLeast"}, []edit{
 		{"base/admission/pool.go", "if h[i].heldBytes != h[j].heldBytes {", "if false {"},

@@ -79,6 +79,12 @@ var _ = registerMutants([]mutant{
 	{"P5", "A client's writes leave the head's queue in arrival order", testID{"internal/server/replication/batcher", "TestOldestCallOfAClientGoesFirstInItsTurns"}, []edit{
 		{"server/replication/batcher/backlog.go", "if w.startMilliseconds != other.startMilliseconds {", "if false {"},
 	}},
+	{"P5", "The oldest call of all clients gets no extra share", testID{"internal/server/replication/batcher", "TestClientWithTheOldestCallsGetsABoundedExtraShare"}, []edit{
+		{"server/replication/batcher/backlog.go", "b.ageCredit > 0 &&", "false &&"},
+	}},
+	{"admission", "A client with old calls takes the whole queue", testID{"internal/server/replication/batcher", "TestClientWithTheOldestCallsGetsABoundedExtraShare"}, []edit{
+		{"server/replication/batcher/backlog.go", "b.ageCredit > 0 &&", ""},
+	}},
 	{"P5", "A wrong clock passes other writes without limit", testID{"internal/server/replication/batcher", "TestOldestCallOfAClientGoesFirstInItsTurns"}, []edit{
 		{"server/replication/batcher/backlog.go", "arrival-maxPriorityAge.Milliseconds())", "0)"},
 	}},

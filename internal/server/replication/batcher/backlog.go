@@ -16,33 +16,56 @@ const runBytes = 32 << 10
 // maxPriorityAge bounds how long other writes of the same client can pass a queued one, whatever the senders' clocks.
 const maxPriorityAge = 8 * time.Second
 
-// clientQueue holds the writes of one client, and the position of its last turn in virtual time.
+// The backlogs of clients with equal shares drift apart like random walks. So 1 in ageShareDivisor bytes goes to the client
+// with the oldest call, if that is minAgeLead older than the one whose turn it is. See journal/backlog-order.md.
+const (
+	ageShareDivisor = 8
+	minAgeLead      = 100 * time.Millisecond
+)
+
+// clientOrder selects one of the two heaps of the clients that have writes.
+type clientOrder int
+
+const (
+	byVirtualTime clientOrder = iota
+	byAge
+	clientOrderCount
+)
+
+// clientQueue holds the writes of one client.
 type clientQueue struct {
-	writes     minHeap[queuedWrite]
-	finishTime int64
-	run        writeRun
-	// turnCount is valid only after forEachQueue.
-	turnCount int
+	writes minHeap[queuedWrite]
+	// virtualTime is when its next write starts.
+	virtualTime int64
+	// heapIndexes are valid while it has writes.
+	heapIndexes [clientOrderCount]int
 }
 
-// writeRun identifies consecutive writes of one client, and orders them in the backlog.
+// writeRun is a sequence of writes of one client that leave the backlog together.
 type writeRun struct {
-	startTime       int64
-	firstSubmission uint64
+	client    *clientQueue
+	order     clientOrder
+	sizeBytes int
 }
 
 // backlog orders the writes that wait for a batch so that clients get equal bytes, by
 // start-time fair queuing. Virtual time counts the bytes that a busy client has been served.
 // In its turns, a client's oldest call goes first, however long it has waited elsewhere. See journal/recovery-storm.md.
 //
-// Invariant: each client has as many turns as writes.
+// Invariant: a client is in both heaps if it has writes, and otherwise in neither.
 type backlog struct {
 	// creditBytes is how far behind the virtual time a client may start. A client with little
 	// in flight is absent at times, and catches up with it.
 	creditBytes int64
+	// hasAgeShare enables the runs in the order byAge.
+	hasAgeShare bool
 
-	turns       minHeap[clientTurn]
+	writeCount  int
+	clients     [clientOrderCount]clientHeap
+	run         writeRun
 	virtualTime int64
+	// ageCredit rises with each byte of the other runs, and falls by ageShareDivisor-1 with each of those byAge.
+	ageCredit int
 	// queues is pruned at pruneLength.
 	queues      map[admission.ClientID]*clientQueue
 	pruneLength int
@@ -53,102 +76,128 @@ type backlog struct {
 }
 
 func (b *backlog) push(write *Write) {
+	q := b.findQueue(write.Client)
+	if len(q.writes) == 0 {
+		q.virtualTime = max(q.virtualTime, b.virtualTime-b.creditBytes)
+	}
+	b.lastSubmission++
+	b.writeCount++
+	q.writes.add(queuedWrite{write, write.computeStartMilliseconds(), b.lastSubmission})
+	switch {
+	case len(q.writes) == 1:
+		b.addClient(q)
+	case q.writes[0].Write == write:
+		b.updateClient(q)
+	}
+}
+
+// findQueue creates the queue of client if it has none.
+func (b *backlog) findQueue(client admission.ClientID) *clientQueue {
 	const minPruneLength = 64
+	if q, isKnown := b.queues[client]; isKnown {
+		return q
+	}
 	earliest := b.virtualTime - b.creditBytes
 	if b.queues == nil {
 		b.queues = map[admission.ClientID]*clientQueue{}
+		b.clients[byAge].order = byAge
 	}
 	if len(b.queues) >= b.pruneLength {
-		maps.DeleteFunc(b.queues, func(_ admission.ClientID, q *clientQueue) bool { return len(q.writes) == 0 && q.finishTime <= earliest })
+		maps.DeleteFunc(b.queues, func(_ admission.ClientID, q *clientQueue) bool { return len(q.writes) == 0 && q.virtualTime <= earliest })
 		b.pruneLength = max(2*len(b.queues), minPruneLength)
 	}
-	b.lastSubmission++
-	q, isKnown := b.queues[write.Client]
-	if !isKnown {
-		q = &clientQueue{finishTime: earliest}
-		b.queues[write.Client] = q
+	b.queues[client] = &clientQueue{virtualTime: earliest}
+	return b.queues[client]
+}
+
+func (b *backlog) addClient(q *clientQueue) {
+	for order := range b.clients {
+		b.clients[order].add(q)
 	}
-	startTime := max(earliest, q.finishTime)
-	if !isKnown || startTime-q.run.startTime >= runBytes {
-		q.run = writeRun{startTime, b.lastSubmission}
+}
+
+// updateClient follows a change of the first write or the virtual time of q.
+func (b *backlog) updateClient(q *clientQueue) {
+	for order := range b.clients {
+		b.clients[order].update(q)
 	}
-	q.finishTime = startTime + int64(write.sizeBytes)
-	q.writes.add(queuedWrite{write, write.computeStartMilliseconds(), b.lastSubmission})
-	b.turns.add(clientTurn{q, q.run})
+	if b.run.client == q && len(q.writes) == 0 {
+		b.run = writeRun{}
+	}
+}
+
+// selectRun returns the run of the next write.
+func (b *backlog) selectRun() writeRun {
+	if b.run.client != nil && b.run.sizeBytes < runBytes {
+		return b.run
+	}
+	due, oldest := b.clients[byVirtualTime].entries[0].client, b.clients[byAge].entries[0].client
+	ageLead := due.writes[0].startMilliseconds - oldest.writes[0].startMilliseconds
+	if b.hasAgeShare && b.ageCredit > 0 && ageLead >= minAgeLead.Milliseconds() {
+		return writeRun{client: oldest, order: byAge}
+	}
+	return writeRun{client: due, order: byVirtualTime}
 }
 
 // peek returns the result of the next pop.
-func (b *backlog) peek() *Write { return b.turns[0].queue.writes[0].Write }
+func (b *backlog) peek() *Write { return b.selectRun().client.writes[0].Write }
 
-// pop always advances the virtual time, so that a stream of new clients starves no other.
 func (b *backlog) pop() *Write {
-	turn := b.turns[0]
-	queued := turn.queue.writes[0]
-	b.virtualTime = max(b.virtualTime+int64(queued.sizeBytes/len(b.turns))+1, turn.run.startTime)
-	heap.Pop(&b.turns)
-	heap.Pop(&turn.queue.writes)
+	b.run = b.selectRun()
+	q := b.run.client
+	queued := q.writes[0]
+	if b.run.order == byAge {
+		b.ageCredit -= (ageShareDivisor - 1) * queued.sizeBytes
+	} else {
+		b.chargeClient(q, queued.sizeBytes)
+	}
+	b.run.sizeBytes += queued.sizeBytes
+	b.writeCount--
+	heap.Pop(&q.writes)
+	b.updateClient(q)
 	if queued.submission == b.firstSubmission {
 		b.firstSubmission = 0
 	}
 	return queued.Write
 }
 
-// forEachQueue visits each client's queue once, in a deterministic order, and sets its turnCount.
-func (b *backlog) forEachQueue(visit func(*clientQueue)) {
-	for _, turn := range b.turns {
-		turn.queue.turnCount = 0
+// chargeClient always advances the virtual time, so that a stream of new clients starves no other.
+func (b *backlog) chargeClient(q *clientQueue, sizeBytes int) {
+	b.virtualTime += int64(sizeBytes/b.writeCount) + 1
+	if b.run.sizeBytes == 0 {
+		b.virtualTime = max(b.virtualTime, q.virtualTime)
 	}
-	for _, turn := range b.turns {
-		turn.queue.turnCount++
-		if turn.queue.turnCount == 1 {
-			visit(turn.queue)
-		}
-	}
+	q.virtualTime += int64(sizeBytes)
+	b.ageCredit = min(b.ageCredit+sizeBytes, ageShareDivisor*runBytes)
 }
 
-// remove moves the writes that isMatch accepts to removed.
+// remove moves the writes that isMatch accepts to removed. They count as served, so that canceling gains a client nothing.
 func (b *backlog) remove(isMatch func(*Write) bool, removed *[]*Write) {
-	initialCount := len(*removed)
-	b.forEachQueue(func(q *clientQueue) {
+	for _, entry := range slices.Clone(b.clients[byVirtualTime].entries) {
+		q, start := entry.client, len(*removed)
 		q.writes = slices.DeleteFunc(q.writes, func(queued queuedWrite) bool { return moveIfMatching(queued.Write, isMatch, removed) })
+		if len(*removed) == start {
+			continue
+		}
 		heap.Init(&q.writes)
-	})
-	if len(*removed) == initialCount {
-		return
+		q.virtualTime += int64(sumBytes((*removed)[start:]))
+		b.writeCount -= len(*removed) - start
+		b.firstSubmission = 0
+		b.updateClient(q)
 	}
-	// A client gives up about its first turns, so that canceling gains it nothing.
-	b.turns = slices.DeleteFunc(b.turns, func(turn clientTurn) bool {
-		turn.queue.turnCount--
-		return turn.queue.turnCount >= len(turn.queue.writes)
-	})
-	heap.Init(&b.turns)
-	b.firstSubmission = 0
 }
 
 // holdsThrough reports whether a write up to submission is in the backlog.
 func (b *backlog) holdsThrough(submission uint64) bool {
-	if len(b.turns) > 0 && b.firstSubmission == 0 {
+	if b.writeCount > 0 && b.firstSubmission == 0 {
 		b.firstSubmission = b.lastSubmission
-		b.forEachQueue(func(q *clientQueue) {
-			for _, queued := range q.writes {
+		for _, entry := range b.clients[byVirtualTime].entries {
+			for _, queued := range entry.client.writes {
 				b.firstSubmission = min(b.firstSubmission, queued.submission)
 			}
-		})
+		}
 	}
-	return len(b.turns) > 0 && b.firstSubmission <= submission
-}
-
-// clientTurn entitles a client to one write. The keys of a heap are in its elements, so that ordering it reads no Write.
-type clientTurn struct {
-	queue *clientQueue
-	run   writeRun
-}
-
-func (t clientTurn) Precedes(other clientTurn) bool {
-	if t.run.startTime != other.run.startTime {
-		return t.run.startTime < other.run.startTime
-	}
-	return t.run.firstSubmission < other.run.firstSubmission
+	return b.writeCount > 0 && b.firstSubmission <= submission
 }
 
 type queuedWrite struct {

@@ -1,11 +1,13 @@
 package batcher
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 func TestBacklogServesEachClientInBoundedRuns(t *testing.T) {
@@ -21,8 +23,8 @@ func TestBacklogServesEachClientInBoundedRuns(t *testing.T) {
 	var previous queuedWrite
 	runCount := 0
 	lastSubmissions := map[admission.ClientID]uint64{}
-	for len(b.turns) > 0 {
-		write := b.turns[0].queue.writes[0]
+	for b.writeCount > 0 {
+		write := b.selectRun().client.writes[0]
 		if b.pop() != write.Write {
 			t.Fatal("pop returned another write than the first")
 		}
@@ -64,7 +66,7 @@ func TestOldestCallOfAClientGoesFirstInItsTurns(t *testing.T) {
 	var removed []*Write
 	b.remove(func(write *Write) bool { return write.Record.Name == "canceled" }, &removed)
 	var actual []string
-	for len(b.turns) > 0 {
+	for b.writeCount > 0 {
 		actual = append(actual, b.pop().Record.Name)
 		if isFirstQueued := !slices.Contains(actual, "new"); b.holdsThrough(1) != isFirstQueued {
 			t.Errorf("after %q: holdsThrough(1) = %t", actual, !isFirstQueued)
@@ -72,5 +74,35 @@ func TestOldestCallOfAClientGoesFirstInItsTurns(t *testing.T) {
 	}
 	if expected := []string{"other client", "old", "new", "clock ahead", "clock behind"}; !slices.Equal(actual, expected) || len(removed) != 1 {
 		t.Errorf("order=%q removed_count=%d, expected %q and 1", actual, len(removed), expected)
+	}
+}
+
+func TestClientWithTheOldestCallsGetsABoundedExtraShare(t *testing.T) {
+	const clientCount, writesPerClient, servedCount = 4, 1000, 1024
+	for _, testCase := range []struct {
+		age           time.Duration
+		expectedShare float64
+	}{
+		{minAgeLead - time.Millisecond, 1.0 / clientCount},
+		{time.Hour, (1 + (ageShareDivisor-1.0)/clientCount) / ageShareDivisor},
+	} {
+		b := &New(Config{Runtime: platform.System{}}).smallWrites.backlog
+		arrivalTime := time.Unix(10_000, 0)
+		for index := range clientCount * writesPerClient {
+			write := &Write{Client: admission.ClientID(1 + index%clientCount), sizeBytes: 4096, ArrivalTime: arrivalTime}
+			if write.Client == clientCount {
+				write.StartMilliseconds = uint64(arrivalTime.Add(-testCase.age).UnixMilli())
+			}
+			b.push(write)
+		}
+		var actualShare float64
+		for range servedCount {
+			if b.pop().Client == clientCount {
+				actualShare += 1.0 / servedCount
+			}
+		}
+		if math.Abs(actualShare-testCase.expectedShare) > 0.02 {
+			t.Errorf("age=%v: share = %.3f, expected %.3f", testCase.age, actualShare, testCase.expectedShare)
+		}
 	}
 }

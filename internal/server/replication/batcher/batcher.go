@@ -107,6 +107,7 @@ func New(config Config) *Batcher {
 	b := &Batcher{config: config, builderSignal: config.Runtime.NewSignal()}
 	b.commitRate.TargetDelay = largeWindowDelay
 	b.smallWrites.backlog.creditBytes = targetBatchBytes
+	b.smallWrites.backlog.hasAgeShare = true
 	b.largeWrites.backlog.creditBytes = record.MaxBlobBytes
 	return b
 }

@@ -54,14 +54,14 @@ type writeQueue struct {
 	lastQueued, lastBatched, lastCommitted uint64
 }
 
-func (q *writeQueue) countWrites() int { return len(q.writes) + len(q.backlog.turns) }
+func (q *writeQueue) countWrites() int { return len(q.writes) + q.backlog.writeCount }
 
 // peekNext returns the write that enters a batch next, or nil.
 func (q *writeQueue) peekNext() *Write {
 	switch {
 	case len(q.writes) > 0:
 		return q.writes[0]
-	case len(q.backlog.turns) > 0:
+	case q.backlog.writeCount > 0:
 		return q.backlog.peek()
 	}
 	return nil
@@ -69,7 +69,7 @@ func (q *writeQueue) peekNext() *Write {
 
 func (q *writeQueue) push(write *Write) {
 	write.sizeBytes = write.EstimateBytes()
-	if q.queuedBytes < targetBatchBytes && len(q.backlog.turns) == 0 {
+	if q.queuedBytes < targetBatchBytes && q.backlog.writeCount == 0 {
 		q.enqueue(write)
 	} else {
 		q.backlog.push(write)
@@ -94,7 +94,7 @@ func sumBytes(writes []*Write) (sizeBytes int) {
 // canceled instead.
 func (q *writeQueue) takeBatch(canceled *[]*Write) []*Write {
 	sizeBytes := sumBytes(q.writes)
-	for sizeBytes < targetBatchBytes && len(q.backlog.turns) > 0 {
+	for sizeBytes < targetBatchBytes && q.backlog.writeCount > 0 {
 		write := q.backlog.pop()
 		sizeBytes += write.sizeBytes
 		q.enqueue(write)
