@@ -22,6 +22,8 @@ const (
 	// writes queue at a head for at most maxSmallWindowDelay.
 	maxSmallWindowGrowth, maxLargeWindowGrowth = 2, 4
 	maxSmallWindowDelay                        = time.Second
+	// A window grows by minWindowBytes for each mean latency that its oldest write has waited, up to maxAgeBytes. See journal/backlog-order.md.
+	maxAgeBytes = 6 * minWindowBytes
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
 	// A queue below minBacklogBytes does not justify a connection to another chain. Thousands of
@@ -87,7 +89,19 @@ func newLargeWindow() sendWindow {
 }
 
 // hasRoom reports whether a write may start. It may overshoot the window.
-func (w *sendWindow) hasRoom() bool { return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes }
+func (w *sendWindow) hasRoom() bool {
+	return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes+w.computeAgeBytes()
+}
+
+// computeAgeBytes returns what the wait of the oldest write adds to the window. Most of a saturated head's queue is in
+// arrival order, so a client's share follows its window, and an old backlog needs a larger one to catch up.
+func (w *sendWindow) computeAgeBytes() int {
+	if len(w.waiters) == 0 || w.meanLatency == 0 {
+		return 0
+	}
+	wait := max(w.lastAdvance.Sub(w.waiters[0].operation.startTime), 0)
+	return int(min(minWindowBytes*float64(wait)/float64(w.meanLatency), maxAgeBytes))
+}
 
 // acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
 // another call will succeed. The caller must end with release.
