@@ -8,8 +8,7 @@ import (
 )
 
 // queueJoinDelays has the delay after which an append also waits in a second, a third and a fourth queue. It counts
-// the time in a queue that advances, and the first also counts the time that the head will take afterwards. A head serves
-// its clients equally, so more queues give the clients with the oldest backlog the largest share. See journal/flow-control.md.
+// the time in a queue that advances, and the time that the head will take afterwards. See journal/backlog-order.md.
 var queueJoinDelays = [...]time.Duration{400 * time.Millisecond, time.Second, 3 * time.Second}
 
 // standby is an append's position in the window of a chain other than its active one.
@@ -53,9 +52,7 @@ func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 		return now.Add(maxWait)
 	}
 	for _, delay := range queueJoinDelays[len(f.standbys):] {
-		if len(f.standbys) == 0 {
-			delay -= headDelay
-		}
+		delay -= headDelay
 		if dueTime := c.queueTime.Add(delay); now.Before(dueTime) {
 			return dueTime
 		}
