@@ -18,6 +18,8 @@ const (
 	// answer. That peak loses 1/peakLifetime with each response.
 	peakMultiple = 2
 	peakLifetime = 256
+	// The end of a server's pause looks like such a wait too, so the peak is bounded. The mean latency covers an overload.
+	maxPeakSilence = 125 * time.Millisecond
 	// A wait beyond both minFaultDuration and faultMultiple times the latency is a fault, and no peak.
 	minFaultDuration = time.Second
 	faultMultiple    = 16
@@ -91,6 +93,6 @@ func (t *ProbeTimer) ObserveResponse(sizeBytes int, latency time.Duration) {
 // ObserveSilence records how long a server was quiet before it answered a probe.
 func (t *ProbeTimer) ObserveSilence(duration time.Duration) {
 	if duration < max(minFaultDuration, faultMultiple*t.meanLatency) {
-		t.peakSilence = max(t.peakSilence, min(duration, t.computeTotal()))
+		t.peakSilence = max(t.peakSilence, min(duration, t.computeTotal(), maxPeakSilence))
 	}
 }

@@ -29,3 +29,14 @@ func TestProbeDelayFollowsTheLatencyOfItsSizeClass(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedPausesKeepTheSilenceTimeoutShort(t *testing.T) {
+	var timer ProbeTimer
+	for range 10 {
+		timer.ObserveResponse(1, time.Millisecond)
+		timer.ObserveSilence(minFaultDuration - time.Millisecond)
+	}
+	if actual, expected := timer.SilenceTimeout(), peakMultiple*maxPeakSilence; actual != expected {
+		t.Errorf("silence timeout = %v, expected %v", actual, expected)
+	}
+}
