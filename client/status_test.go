@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -27,6 +30,29 @@ func TestStatusUsesMapThatOnlyOneServerHas(t *testing.T) {
 			if status, err := c.Status(t.Context()); err != nil || status.MapVersion != expected.Version {
 				t.Errorf("map version = %d, %v; expected %d", status.MapVersion, err, expected.Version)
 			}
+		}
+	})
+}
+
+func TestInterruptedStatusFailsInsteadOfReportingUnreachableServers(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "frame")
+		m.chains[1].servers[2].process.SetPaused(true)
+		ctx, cancel := context.WithCancel(t.Context())
+		m.process.Go(func() {
+			platform.Sleep(m.process, surveyTimeout/2)
+			cancel()
+		})
+		if status, err := c.Status(ctx); !errors.Is(err, context.Canceled) {
+			t.Errorf("after a cancellation: unreachable=%v error=%v, expected context.Canceled", status.Unreachable, err)
+		}
+		c.timeout = surveySlotTimeout / 2
+		if status, err := c.Status(t.Context()); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("timeout=%v: unreachable=%v error=%v, expected context.DeadlineExceeded", c.timeout, status.Unreachable, err)
+		}
+		c.timeout = surveyTimeout / 2
+		if status, err := c.Status(t.Context()); err != nil || len(status.Unreachable) != 1 {
+			t.Errorf("timeout=%v: unreachable=%v error=%v, expected one server", c.timeout, status.Unreachable, err)
 		}
 	})
 }

@@ -36,6 +36,8 @@ func (c *Client) computeSurveyTimeout() time.Duration {
 type surveyResult[T any] struct {
 	response T
 	err      error
+	// isInterrupted is true if the operation was stopped, or expired before the server had surveySlotTimeout to respond.
+	isInterrupted bool
 }
 
 // surveyServers sends one request to each address, and waits for the silent ones until
@@ -48,7 +50,8 @@ func surveyServers[T any](o *operation, addresses []string, requestType protocol
 	var deadline time.Time
 	for finishedCount := 0; finishedCount < len(addresses); {
 		now := c.runtime.Now()
-		isExpired := o.checkExpiry(now) != nil
+		cause := o.checkExpiry(now)
+		isExpired := cause != nil
 		for len(calls) < len(addresses) && (isExpired || countRecentCalls(calls, now) < surveyConcurrency) {
 			calls = append(calls, c.pool.start(addresses[len(calls)], requestType, body, nil, o.signal))
 			deadline = now.Add(c.computeSurveyTimeout())
@@ -63,6 +66,8 @@ func surveyServers[T any](o *operation, addresses []string, requestType protocol
 			if call.Call == nil || !isOver && !call.IsDone() {
 				continue
 			}
+			isSilent := errors.Is(cause, context.DeadlineExceeded) && now.Sub(call.sendTime) >= surveySlotTimeout
+			results[index].isInterrupted = isExpired && !isSilent && !call.IsDone()
 			response, err := c.pool.finish(call, regularIdleTimeout)
 			if err == nil {
 				err = decodeJSON(response, &results[index].response)
@@ -93,8 +98,19 @@ func countRecentCalls(calls []pooledCall, now time.Time) (count int) {
 	return count
 }
 
-// findSurveyFailure returns nil if any server responded, or else the most informative failure.
+// findInterruption returns an error if the end of o has left the state of a server unknown.
+func findInterruption[T any](o *operation, results []surveyResult[T]) error {
+	if !slices.ContainsFunc(results, func(result surveyResult[T]) bool { return result.isInterrupted }) {
+		return nil
+	}
+	return o.classifyFailure(protocol.Errorf(ErrUnavailable, "stopped before all of %d servers could answer", len(results)))
+}
+
+// findSurveyFailure returns nil if the survey was not interrupted and any server responded, or else the most informative failure.
 func findSurveyFailure[T any](o *operation, results []surveyResult[T]) error {
+	if err := findInterruption(o, results); err != nil {
+		return err
+	}
 	var failure *Error
 	for _, result := range results {
 		if result.err == nil {
@@ -159,6 +175,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	addSlots(status.Chains, m)
 	status.SimultaneousPeaks = o.measurePeaks(m, status)
+	// A cancellation may have ended the requests for the registry's state or the peaks.
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return Status{}, c.checkDelivery(ctx)
+	}
 	return status, nil
 }
 
@@ -187,7 +207,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 	if err := findSurveyFailure(o, survey(asked)); err != nil {
 		return nil, nil, err
 	}
-	followUp := *o
+	caller, followUp := o, *o
 	followUp.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(o.client.computeSurveyTimeout()/2))
 	o = &followUp
 	// Just after a change only one server has the new map, so that one is asked.
@@ -195,7 +215,10 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 		o.surveyTopology([]string{latestAddress})
 	}
 	if next := o.client.topology.clusterMap.Load(); next != m {
-		survey(slices.DeleteFunc(listAddresses(listServers(next)), func(address string) bool { return slices.Contains(asked, address) }))
+		added := slices.DeleteFunc(listAddresses(listServers(next)), func(address string) bool { return slices.Contains(asked, address) })
+		if err := findInterruption(caller, survey(added)); err != nil && caller.checkExpiry(o.client.runtime.Now()) != nil {
+			return nil, nil, err
+		}
 	}
 	return reports, failures, nil
 }
