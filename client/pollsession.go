@@ -29,6 +29,7 @@ type pollSession struct {
 
 // pollFailures describes the requests that failed since the last answer.
 type pollFailures struct {
+	count int
 	// addresses are the servers with any failure.
 	addresses []string
 	// closedAddresses are the servers whose latest failure was a refused or closed connection.
@@ -227,7 +228,11 @@ func (s *pollSession) handleResponse(p *probe) {
 func (s *pollSession) handleFailure(p *probe, err error, now time.Time) {
 	s.recordFailure(p.conn.address, err)
 	s.closeProbe(p)
+	// A server that refuses by a response has cost a connection, whose port stays in use for a minute.
+	_, isResponse := errors.AsType[*Error](err)
 	switch {
+	case isResponse && s.chain == nil && s.failures.count > roundLength:
+		s.hedgeTime = now.Add(s.drawPollInterval(now))
 	case len(s.queue)%roundLength > 0 && !s.failures.isLocal:
 		s.hedgeTime = now
 	case len(s.probes) == 0 || len(s.queue) > 0:
@@ -237,6 +242,7 @@ func (s *pollSession) handleFailure(p *probe, err error, now time.Time) {
 
 func (s *pollSession) recordFailure(address string, err error) {
 	failures := &s.failures
+	failures.count++
 	failure := classifyError(err)
 	failures.closedAddresses = slices.DeleteFunc(failures.closedAddresses, func(closed string) bool { return closed == address })
 	if !slices.Contains(failures.addresses, address) {

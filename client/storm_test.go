@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -174,5 +175,31 @@ func TestClientWithAShortTimeoutFindsTheEpochAfterASilentHead(t *testing.T) {
 			}
 		}
 		t.Errorf("append %d with timeout=%v: %v, expected a receipt", maxAttemptCount, timeout, err)
+	})
+}
+
+func TestClientOfAnotherClusterOpensFewConnections(t *testing.T) {
+	const maxConnectionCount = 35
+	runMock(t, 20, func(m *mockCluster, _ *Client) {
+		c := m.newClient()
+		c.topology.pinnedClusterID = "another"
+		if _, err := c.Append(t.Context(), "camera", []byte("frame")); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("error = %v, expected ErrUnavailable", err)
+		}
+		if actual := m.cost.connectionCount; actual > maxConnectionCount {
+			t.Errorf("%d connections within %v, expected at most %d", actual, c.timeout, maxConnectionCount)
+		}
+	})
+}
+
+func TestOutageBeforeTheFirstMapDoesNotLengthenTheTimeouts(t *testing.T) {
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.chains[0].intercept = func(protocol.Type) error { return protocol.Errorf(ErrUnavailable, "no cluster map yet") }
+		m.scheduler.After(2*time.Second, func() { m.chains[0].intercept = nil })
+		m.appendText(c, "camera", "frame")
+		timer := c.router.getTimer(roleHead)
+		if actual, limit := timer.ProbeDelay(), 20*time.Millisecond; actual > limit {
+			t.Errorf("probe delay = %v, expected at most %v", actual, limit)
+		}
 	})
 }
