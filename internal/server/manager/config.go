@@ -40,7 +40,7 @@ type Config struct {
 	LogWrites, MarkWrites *stats.DiskTimer
 	// LastAcceptTime returns when the server last accepted a connection.
 	LastAcceptTime func() time.Time
-	// ReportDelayedCommit is called at each tick while a commit waits for this server's transfer, or no other member answers it. It must not block.
+	// ReportDelayedCommit is called at each tick while a commit waits for this server's transfer. It must not block.
 	ReportDelayedCommit func()
 }
 

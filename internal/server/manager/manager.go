@@ -173,7 +173,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 		m.wakeHeartbeats()
 	}
 	m.startCPUTest()
-	if m.monitor.IsSendingDelayedBatch() || m.monitor.HasLostEveryPeer() {
+	if m.monitor.IsSendingDelayedBatch() {
 		m.ReportDelayedCommit()
 	}
 	// A registry node that hangs is thus found while the fault is being detected, and not by the proposal.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -174,14 +173,4 @@ func (m *Monitor) ListFailedLinks() (names []string) {
 // IsSendingDelayedBatch reports whether commits wait for the link from this server to its successor. It follows Decide.
 func (m *Monitor) IsSendingDelayedBatch() bool {
 	return m.isCommitAwaitingTransfer() && m.projection.Members[m.transfer.slowReceiverIndex-1].Name == m.name
-}
-
-// HasLostEveryPeer reports whether this server is a member whose last heartbeats to the two or more others have all timed out.
-// Its own link is then the likely cause.
-func (m *Monitor) HasLostEveryPeer() bool {
-	members := m.listMembers()
-	return len(members) > 2 && m.isMember(m.name) && !slices.ContainsFunc(members, func(member cluster.Member) bool {
-		o := m.findObservation(member.Name)
-		return member.Name != m.name && (!o.hasFailure || o.isRefused)
-	})
 }

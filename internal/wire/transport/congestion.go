@@ -22,8 +22,6 @@ const (
 	minReaderCount = 24
 	// minCompetingReaderCount replaces minReaderCount after a delayed commit. Fewer leave the log a quarter of the link.
 	minCompetingReaderCount = 4
-	// Readers come in waves. So for watchIntervalCount intervals after there were too few, enough of them start the pacing without another stall.
-	watchIntervalCount = 50
 	// minReaderBacklogBytes tells a reader from a client that gets small responses.
 	minReaderBacklogBytes = 16 << 10
 	// A stalled heartbeat sets the limit to rateDecrease times the measured rate, and at least to
@@ -78,8 +76,6 @@ type CongestionController struct {
 	requiredReaderCount int
 	// isDecreaseDue is true from a stall until the next interval, which has measured the readers' rate.
 	isDecreaseDue bool
-	// remainingWatchCount counts down from watchIntervalCount while limit is 0.
-	remainingWatchCount int
 	// limit and peakRate are in bytes per second for all readers. They are 0 without pacing.
 	limit, peakRate float64
 	// maxLimit ends the pacing. Only a decrease sets it.
@@ -159,7 +155,7 @@ func (c *CongestionController) update(elapsed time.Duration) {
 		c.requiredReaderCount = minReaderCount
 	}
 	c.isDecreaseDue = (c.detectStall(elapsed) || isCommitDelayed) && !shouldDecrease
-	if c.limit == 0 && !c.isDecreaseDue && !shouldDecrease && c.remainingWatchCount == 0 {
+	if c.limit == 0 && !c.isDecreaseDue && !shouldDecrease {
 		return
 	}
 	clients := c.listHistories(c.clients)
@@ -209,15 +205,8 @@ func (c *CongestionController) divideLimit(clients []*socketHistory, totalRate f
 }
 
 func (c *CongestionController) adjustLimit(rate float64, readerCount int, shouldDecrease bool) {
-	if c.limit == 0 {
-		if shouldDecrease {
-			c.remainingWatchCount = watchIntervalCount
-		}
-		if c.remainingWatchCount == 0 || readerCount < c.requiredReaderCount {
-			c.remainingWatchCount = max(c.remainingWatchCount-1, 0)
-			return
-		}
-		shouldDecrease, c.remainingWatchCount = true, 0
+	if c.limit == 0 && (!shouldDecrease || readerCount < c.requiredReaderCount) {
+		return
 	}
 	c.peakRate = max(c.peakRate, rate)
 	switch {
@@ -231,10 +220,7 @@ func (c *CongestionController) adjustLimit(rate float64, readerCount int, should
 	default:
 		c.limit *= rateIncrease
 	}
-	if readerCount < c.requiredReaderCount/2 {
-		c.remainingWatchCount = watchIntervalCount
-	}
-	if c.remainingWatchCount > 0 || c.limit > c.maxLimit {
+	if readerCount < c.requiredReaderCount/2 || c.limit > c.maxLimit {
 		c.limit, c.peakRate = 0, 0
 	}
 }
