@@ -186,3 +186,27 @@ func TestHolesCostFewListingsAndAreFoundWhenFilled(t *testing.T) {
 		}
 	})
 }
+
+func TestScanOfAFollowerFindsChunksWhileAnotherChainIsStalled(t *testing.T) {
+	const stallDuration = 2 * time.Second
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		chain, _ := m.appendText(c, "camera", "frame")
+		m.chains[1-chain].intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeList {
+				m.scheduler.Sleep(stallDuration)
+			}
+			return nil
+		}
+		scanner, merger := newPrefixScanner(c, "camera"), ordering.NewMerger(100)
+		defer merger.Close()
+		scanner.isolatesChains = true
+		start, actual := m.scheduler.Now(), stallDuration
+		m.requireSuccess(scanner.scan(t.Context(), merger, func(ordering.Record) error {
+			actual = m.scheduler.Now() - start
+			return nil
+		}))
+		if actual > stallDuration/10 {
+			t.Errorf("the chunk was found after %v, expected at most %v", actual, stallDuration/10)
+		}
+	})
+}

@@ -39,6 +39,7 @@ type follower struct {
 // followChains returns only an error. Scans run on a task of their own, so that a frame waits for no other chain.
 func (r *prefixReader) followChains(ctx context.Context) error {
 	f := &follower{prefixReader: r}
+	r.scanner.isolatesChains = true
 	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, &r.settings.outages, r.signal, f.acceptUpdate)
 	f.subscription.onUnsupported = f.requestScan
 	defer f.close()

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -46,7 +47,11 @@ func (c *Client) checkStreamPrefix(ctx context.Context, scanner *prefixScanner) 
 		return protocol.Errorf(ErrInvalidArgument, "%q is an object whose blobs are stored under its name, so the prefix has no stream; "+
 			"read the object with get or OpenObject, and any appended blobs with files, chunks and read", prefix)
 	}
-	ranges, err := scanner.listGaps(ctx)
+	var ranges []fileRange
+	err = c.runWithCurrentMap(ctx, func(m *cluster.Map) (err error) {
+		ranges, err = scanner.listGaps(ctx, m, 0, len(m.Chains))
+		return err
+	})
 	if err == nil && len(ranges) == 0 {
 		return protocol.Errorf(ErrInvalidArgument, "%q is an object, and no blob was appended to that prefix; read it with get or OpenObject", prefix)
 	}

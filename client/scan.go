@@ -33,6 +33,8 @@ type prefixScanner struct {
 	prefix string
 	// acceptsLoss is set by AllowIncomplete.
 	acceptsLoss bool
+	// isolatesChains makes a scan list a chain's chunks without waiting for the files of the others, one of which may be stalled.
+	isolatesChains bool
 	// scanned holds, by file, the chunks that were found.
 	scanned map[string]scannedChunks
 	// keyCopies is empty between scans.
@@ -106,19 +108,7 @@ func (c scannedChunks) add(other scannedChunks) scannedChunks {
 // earlier scan found. It then lets merger decide which of those that it got are copies. A failed scan may be repeated.
 func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger, add func(ordering.Record) error) error {
 	s.takePushedChunks()
-	gaps, err := s.listGaps(ctx)
-	if err != nil {
-		return err
-	}
-	found := map[string]foundChunks{}
-	err = s.listRecords(ctx, gaps, func(r ordering.Record) error {
-		if s.hasScanned(&r) || s.unfinished[r.File].hasRecord(&r) {
-			return nil
-		}
-		found[r.File] = found[r.File].addChunk(rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
-		return add(r)
-	})
-	mergeChunks(s.unfinished, found)
+	err := s.client.runWithCurrentMap(ctx, func(m *cluster.Map) error { return s.listNewRecords(ctx, m, add) })
 	if err == nil {
 		err = s.addKeyCopies(ctx, merger)
 	}
@@ -141,24 +131,48 @@ func (c scannedChunks) hasRecord(r *ordering.Record) bool {
 	return c.ranges.Contains(rangeset.Range{Start: r.Offset, End: r.Offset + 1})
 }
 
-// listGaps returns at least the ranges below each file's size that have no known chunk.
-func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err error) {
-	err = s.client.runWithCurrentMap(ctx, func(m *cluster.Map) error {
-		gaps = nil
-		cursors := make([]*nameCursor, len(m.Chains))
-		for index := range cursors {
-			// Including the first field of the file name skips the prefixes below this one.
-			query := protocol.Query{Kind: protocol.QueryFiles, Name: fmt.Sprintf("%s/%04x.", s.prefix, index)}
-			cursors[index] = &nameCursor{chain: uint32(index), query: query, acceptsLoss: s.acceptsLoss}
+// listNewRecords passes to add the chunks that are neither scanned nor unfinished, and makes them unfinished.
+func (s *prefixScanner) listNewRecords(ctx context.Context, m *cluster.Map, add func(ordering.Record) error) error {
+	var mutex sync.Mutex
+	found := map[string]foundChunks{}
+	defer mergeChunks(s.unfinished, found)
+	addIfNew := func(r ordering.Record) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if s.hasScanned(&r) || s.unfinished[r.File].hasRecord(&r) {
+			return nil
 		}
-		return s.client.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
-			if prefix, _ := record.SplitFileName(entry.Name); prefix != s.prefix {
-				return nil
-			}
-			var err error
-			gaps, err = appendFileRanges(gaps, entry.Name, s.scanned[entry.Name].listUnknownRanges(entry.Length))
+		found[r.File] = found[r.File].addChunk(rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
+		return add(r)
+	}
+	groupCount, groupSize := 1, len(m.Chains)
+	if s.isolatesChains {
+		groupCount, groupSize = groupSize, 1
+	}
+	return runParallel(ctx, s.client.runtime, groupCount, listConcurrency, func(ctx context.Context, firstChain int) error {
+		gaps, err := s.listGaps(ctx, m, firstChain, groupSize)
+		if err != nil {
 			return err
-		})
+		}
+		return s.listRecords(ctx, gaps, addIfNew)
+	})
+}
+
+// listGaps returns at least the ranges below each file's size that have no known chunk, on chainCount chains from firstChain on.
+func (s *prefixScanner) listGaps(ctx context.Context, m *cluster.Map, firstChain, chainCount int) (gaps []fileRange, err error) {
+	var cursors []*nameCursor
+	for chain := firstChain; chain < firstChain+chainCount; chain++ {
+		// Including the first field of the file name skips the prefixes below this one.
+		query := protocol.Query{Kind: protocol.QueryFiles, Name: fmt.Sprintf("%s/%04x.", s.prefix, chain)}
+		cursors = append(cursors, &nameCursor{chain: uint32(chain), query: query, acceptsLoss: s.acceptsLoss})
+	}
+	err = s.client.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
+		if prefix, _ := record.SplitFileName(entry.Name); prefix != s.prefix {
+			return nil
+		}
+		var err error
+		gaps, err = appendFileRanges(gaps, entry.Name, s.scanned[entry.Name].listUnknownRanges(entry.Length))
+		return err
 	})
 	return gaps, err
 }
