@@ -298,3 +298,16 @@ func TestClientOpensNoConnectionsWhileItsChainLacksAMember(t *testing.T) {
 		}
 	})
 }
+
+func TestShortStallOfTheOtherChainDelaysAMoveOnlyBriefly(t *testing.T) {
+	const stallDuration, maxLatency = 100 * time.Millisecond, 250 * time.Millisecond
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		other := m.chains[m.rankChains()[1]]
+		m.chains[m.warmUp(c)].servers[0].process.SetPaused(true)
+		other.load.IsStalled = true
+		m.scheduler.After(stallDuration, func() { other.load.IsStalled = false })
+		if _, latency := m.appendText(c, "camera", "moved"); latency > maxLatency {
+			t.Errorf("latency = %v, expected at most %v", latency, maxLatency)
+		}
+	})
+}

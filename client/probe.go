@@ -23,7 +23,7 @@ const (
 	maxSlowAnswerDelay = time.Second
 )
 
-// minBusyDelay exceeds the time after which a head reports a stall, so that a probe's backoff delays no move.
+// The backoff of probes starts at minBusyDelay, and is still short when a head reports a stall, so that it delays no move.
 const minBusyDelay = 150 * time.Millisecond
 
 // selectMaxProbeDelay leaves room for several probes within timeout, since their answers count as progress.
@@ -97,11 +97,7 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string,
 // computeBackoff returns the time without a probe that the last answer calls for. The probes
 // of thousands of clients would otherwise take the CPU that a busy head needs for their writes.
 func (s *probeState) computeBackoff() time.Duration {
-	delay := s.measureDelay()
-	if delay < minBusyDelay {
-		return 0
-	}
-	return 2 * delay
+	return 2 * max(s.measureDelay()-minBusyDelay, 0)
 }
 
 // measureDelay returns how long a small write would take by the last answer, or zero if that is unknown.

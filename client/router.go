@@ -335,7 +335,12 @@ func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time
 		}
 		state := &chain.load.probes[roleHead]
 		address := r.topology.locateServer(chain, roleHead)
-		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < alternativeLifetime
+		lifetime := alternativeLifetime
+		if state.load != nil && state.load.IsStalled {
+			// Most stalls are one slow sync.
+			lifetime = min(max(age/2, recheckInterval, state.computeBackoff()), lifetime)
+		}
+		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < lifetime
 		switch {
 		case !suspected.isSilent && age < chain.load.peakLatency.measure(now)-minLateAge:
 			// Overloaded heads report stalls in turn, and a move would only send the write again.
@@ -348,6 +353,7 @@ func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time
 			r.startAvoidance(chain, causeFailure, now)
 			continue
 		case !state.acceptsWrites():
+			retryTime = earlierTime(retryTime, state.answerTime.Add(lifetime))
 			unusable = append(unusable, chain)
 		default:
 			readyTime := state.computeMoveTime(suspicionStart, r.timers[roleHead].ProbeDelay())
