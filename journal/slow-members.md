@@ -65,3 +65,16 @@ One stream of 8 MiB parts at 168 MB/s on 4 chains waited at most 0.38 s for a pa
 A closed loop of 16 such blobs that saturated the core took up to 1.2 s without a fault, and **up to 2.9 s** with one.
 
 The longest request of any kind after a kill under 900 clients was 0.8 and 1.1 s, both a follower's.
+
+## A saturated head is not slow
+
+Under equal quotas of 0.1 core, `pause-all cpu-2s` changed epochs 3 to 9 times per run, each time for a head whose "processor is much slower". The repairs then took the capacity that the backlog needed.
+The head got 0.1 core like its peers, but spread it over 5 processors, so its availability was 0.02 against their 0.1. Servers that share saturated cores have the same bias.
+
+A test now also reports the CPU time that the process got. A peer that is itself limited, with an availability under 0.8, must have got three times as much. Since then no run has changed an epoch.
+
+| Option | Why not |
+| --- | --- |
+| Do not divide by the processors | A head that is stopped 90% of the time and has 8 cores measures 0.8, and stays |
+| Read the cgroup's quota | It misses shared cores |
+| Peers test all their processors | That takes the shared cores from the saturated head |

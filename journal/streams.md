@@ -98,7 +98,18 @@ One writer of 8 MiB frames at 15/s on 4 chains with TLS, on 3 shared cores. The 
 
 A second attempt by the stream writer itself, after a fixed time, was considered and not built, because the client's fail-over now covers those cases.
 In the simulation, 3 of 550 seeds took 1.01 to 1.09 s. In two, the client had waited for the cluster's first epoch, which lengthens its timeouts for a while. In the third, with 8 ms
-of latency on every link, the frame had queued for 0.6 s before the pause began. The test now starts on a running cluster, with at most 1 ms.
+of latency on every link, the frame had queued for 0.6 s before the pause began. The test was then narrowed to a running cluster and 1 ms, which hid real faults.
+
+With its workload restored, 23 of 1,200 seeds failed, with up to 1.9 s.
+
+| Cause | Fix |
+| --- | --- |
+| The wait for the first cluster map counted as a latency, so a client probed after up to 1.6 s. That was 21 of the 23 | Only the answered request counts |
+| The rest of a server's pause counted as a slow answer, and repeated pauses raised the silence timeout to 0.6 s | That peak is at most 125 ms |
+| The other chain's one probe met a slow sync, and its answer stayed valid for 1 s | A stall is probed again after half of the suspicion's age |
+| A head's queue of 150 ms stopped the probes for 300 ms, just before it reported its stall | The backoff starts from zero at 150 ms |
+| A follower's scan listed no chunk until every chain had listed its files | It scans each chain by itself |
+| A read waited for a paused member for three times the tail's last pause | It also counts that member's own latency |
 
 ## With subscriptions, on the quiet machine
 

@@ -61,4 +61,9 @@ It did so before the pause too: the open loop got 11,000 to 12,000 appends/s, wh
 | The same servers, and a client without the new moves and window growth | 1 of 2 | 0.82, 1.08 |
 | The new client, and servers that state the log format without marks | 0 of 4 | 0.95, 1.25, 1.28, 1.31 |
 
-The last build was a crude edit that also caused 15 epoch changes per run. It suggests that the marks' writes cost the open loop's smaller batches a few percent of the disk's bandwidth. That was not confirmed.
+The last build was a crude edit that also caused 15 epoch changes per run, so it shows nothing. **The marks are not the cause:** they raised the capacity by 4.5%, and the scenario offers 90% of it.
+
+## Two further causes
+
+- **Under a CPU quota, healthy heads were removed as slow**, 3 to 9 epochs per run. See [slow-members.md](../slow-members.md#a-saturated-head-is-not-slow).
+- **Equal shares let the clients' backlogs drift apart.** See [backlog-order.md](../backlog-order.md).
