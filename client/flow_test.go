@@ -311,3 +311,20 @@ func TestShortStallOfTheOtherChainDelaysAMoveOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestAppendMovesToAChainWhosePauseHasJustEnded(t *testing.T) {
+	const maxLatency = 150 * time.Millisecond
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		first, second := m.chains[m.warmUp(c)], m.chains[m.rankChains()[1]]
+		first.servers[0].process.SetPaused(true)
+		m.appendText(c, "camera", "moved")
+		m.scheduler.Sleep(2 * time.Second)
+		first.servers[0].process.SetPaused(false)
+		second.load.IsStalled, second.isHolding = true, true
+		m.scheduler.Sleep(10 * time.Millisecond)
+		c.router.avoidChain(c.topology.findChain(uint32(m.rankChains()[0])), causeOverload, m.process.Now().Add(-140*time.Millisecond))
+		if _, latency := m.appendText(c, "camera", "moved back"); latency > maxLatency {
+			t.Errorf("latency = %v, expected at most %v", latency, maxLatency)
+		}
+	})
+}

@@ -223,7 +223,7 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall)
 // applyHeadProbe updates the chain's stall and avoidance from the probe that has just ended.
 func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 	state := &chain.load.probes[roleHead]
-	chain.load.peakLatency.observe(state.measureDelay(), now)
+	observePeakLatency(chain, state.measureDelay(), now)
 	// A head of the first release does not say whether its chain commits.
 	mayBeStalled := !state.hasFailed && (state.load == nil || state.load.IsStalled)
 	if !mayBeStalled {

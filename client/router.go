@@ -88,7 +88,9 @@ type chainLoad struct {
 	pollEpoch   uint64
 	congestion  placement.ChainCongestion
 	peakLatency latencyPeak
-	probes      [roleCount]probeState
+	// faultTime is that of the last answer while appends avoided the chain for a stall.
+	faultTime time.Time
+	probes    [roleCount]probeState
 }
 
 // avoidance keeps appends away from a chain while it stays in epoch. The zero value is none.
@@ -104,6 +106,18 @@ type avoidance struct {
 func isAvoided(chain *chainView, now time.Time) bool {
 	a := &chain.load.avoidance
 	return (a.needsProbe || now.Before(a.endTime)) && chain.projection.Load().ID().Number == a.epoch
+}
+
+// observePeakLatency omits the delay of a stall that appends have left for another chain. That was a fault of
+// this chain and no general overload, so it must not keep appends from moving here later. The caller holds router.mutex.
+func observePeakLatency(chain *chainView, latency time.Duration, now time.Time) {
+	load := &chain.load
+	if load.avoidance.cause == causeStall && isAvoided(chain, now) {
+		load.faultTime = now
+	}
+	if latency < now.Sub(load.faultTime).Abs() {
+		load.peakLatency.observe(latency, now)
+	}
 }
 
 // rankChains returns the read-only ranking of prefix.
@@ -230,7 +244,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.budget.Deposit()
 	if sizeBytes < placement.LargeBlobBytes {
-		chain.load.peakLatency.observe(latency, now)
+		observePeakLatency(chain, latency, now)
 	}
 	if chain.load.avoidance.cause != causeLatency {
 		chain.load.avoidance = avoidance{}
