@@ -103,7 +103,9 @@ func (b *backlog) findQueue(client admission.ClientID) *clientQueue {
 		b.clients[byAge].order = byAge
 	}
 	if len(b.queues) >= b.pruneLength {
-		maps.DeleteFunc(b.queues, func(_ admission.ClientID, q *clientQueue) bool { return len(q.writes) == 0 && q.virtualTime <= earliest })
+		maps.DeleteFunc(b.queues, func(_ admission.ClientID, q *clientQueue) bool {
+			return len(q.writes) == 0 && q.virtualTime <= earliest
+		})
 		b.pruneLength = max(2*len(b.queues), minPruneLength)
 	}
 	b.queues[client] = &clientQueue{virtualTime: earliest}
