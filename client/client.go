@@ -98,6 +98,8 @@ type Client struct {
 	holders            *holderHints
 	uploads, downloads *transferPacer
 	objectLayout       manifest.Layout
+	// local is nil except in a gateway.
+	local *localReader
 	// direct is set in the result of Direct.
 	direct *directTarget
 }
@@ -166,6 +168,7 @@ func New(config Config) (*Client, error) {
 		uploads:       newTransferPacer(runtime),
 		downloads:     newTransferPacer(runtime),
 		objectLayout:  manifest.DefaultLayout,
+		local:         newLocalReader(network),
 	}, nil
 }
 

@@ -365,6 +365,11 @@ func (o *operation) callChain(chainID uint32, r request) (isAmbiguous bool, err 
 	if _, err := o.findMapWithChain(uint64(chainID)); err != nil {
 		return false, err
 	}
+	if read, isRead := r.(*readRequest); isRead {
+		if isAnswered, err := o.tryLocalRead(chainID, read); isAnswered {
+			return false, err
+		}
+	}
 	e := o.newExchange(c.topology.findChain(chainID), r)
 	err = e.run()
 	e.close()

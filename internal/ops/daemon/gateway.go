@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/gateway/httpapi"
@@ -78,10 +79,28 @@ func paceConnections(congestion *transport.CongestionController, next func(net.C
 	}
 }
 
+// localNetwork implements transport.LocalServer.
+type localNetwork struct {
+	seedNetwork
+	server       *server.Server
+	hasHardDisks bool
+}
+
+var _ transport.LocalServer = localNetwork{}
+
+func (n localNetwork) ServerName() string { return n.name }
+
+func (n localNetwork) HasHardDisks() bool { return n.hasHardDisks }
+
+func (n localNetwork) StartLocalRead(tag admission.Tag, body []byte, done platform.Signal) *transport.LocalCall {
+	return n.server.StartLocalRead(tag, body, done)
+}
+
 // newGatewayClient returns a client with connections of its own, which it opens on first use.
 func newGatewayClient(config Config, storageServer *server.Server) (*client.Client, error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
-	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}, ClusterID: config.ClusterID}, platform.System{}, network)
+	local := localNetwork{network, storageServer, len(config.ArchiveDirectories) > 0 || storageServer.HasSlowLogDisk()}
+	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}, ClusterID: config.ClusterID}, platform.System{}, local)
 	return client.New(clientConfig)
 }
 

@@ -25,6 +25,8 @@ type Request struct {
 	// outstandingRequests.mutex guards unansweredIndex.
 	unansweredIndex int
 	reload          Reloader
+	// local is set for a request of this process, whose conn has only its server.
+	local *LocalCall
 	// isSlow is true once the response holds only memory of admission.Controller.Slow.
 	isSlow bool
 }
@@ -39,7 +41,11 @@ func (r *Request) Caller() admission.Caller {
 
 // ExpectResponse declares a response of sizeBytes, and does not block. A call in
 // Session.Handle keeps the connection's later requests unread while its window is full.
-func (r *Request) ExpectResponse(sizeBytes int) { r.conn.outstanding.charge(r, sizeBytes) }
+func (r *Request) ExpectResponse(sizeBytes int) {
+	if r.local == nil {
+		r.conn.outstanding.charge(r, sizeBytes)
+	}
+}
 
 // ReserveResponse waits for the memory of a response of sizeBytes, or returns
 // Overloaded. It may be called once.
@@ -132,6 +138,10 @@ func (r *Request) Fail(err error) {
 func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payload *buffer.Buffer) {
 	r.ReleaseBody()
 	r.requestMemory.Release()
+	if r.local != nil {
+		r.local.complete(responseType, prefix, payload)
+		return
+	}
 	sizeBytes := len(prefix)
 	if payload != nil {
 		sizeBytes += len(payload.Bytes)
