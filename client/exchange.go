@@ -294,7 +294,8 @@ func (e *exchange) startAttempt(projection *cluster.Projection) {
 		payload.Retain()
 	}
 	prefix := e.request.encode(projection.ID(), e.isAmbiguous)
-	e.call = o.client.pool.startTagged(admission.ExtractTag(o.ctx), selectMember(projection, e.role).Address, requestType, prefix, payload, o.signal)
+	conn := e.acquireConnection(selectMember(projection, e.role).Address)
+	e.call = o.client.pool.startOn(conn, admission.ExtractTag(o.ctx), requestType, prefix, payload, o.signal)
 	e.epoch = projection.Epoch
 }
 

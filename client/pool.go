@@ -41,7 +41,7 @@ var getProcessDescriptors = sync.OnceValue(func() *descriptorBudget {
 // of a slow link does not count.
 const disconnectTimeout = 5 * time.Second
 
-// connectionPool shares one connection per server. It has no timer: an expired
+// connectionPool shares one connection per server, and the extra ones of acquireLeastUsed. It has no timer: an expired
 // connection is closed when any connection is released. It is safe for concurrent use.
 type connectionPool struct {
 	runtime     platform.Runtime
@@ -58,7 +58,10 @@ type connectionPool struct {
 // connection is a pooled transport. connectionPool.mutex guards its other fields.
 type connection struct {
 	*transport.Client
-	address             string
+	// key is the index in connectionPool.connections. It equals address except for an extra connection.
+	address, key string
+	// isTested is true while a test of testIfQuiet is in flight.
+	isTested            atomic.Bool
 	userCount           int
 	releaseTime, expiry time.Time
 	// answerTime is when the server last replied to a call or refused one, or zero after a later transport failure.
@@ -72,13 +75,24 @@ type connection struct {
 func (p *connectionPool) acquire(address string) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	conn := p.connections[address]
+	return p.acquireLocked(address, address)
+}
+
+// retain is acquire for a connection that the caller holds.
+func (p *connectionPool) retain(conn *connection) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.acquireLocked(conn.key, conn.address)
+}
+
+func (p *connectionPool) acquireLocked(key, address string) *connection {
+	conn := p.connections[key]
 	if conn == nil {
 		if p.connections == nil {
 			p.connections = map[string]*connection{}
 		}
-		conn = &connection{Client: transport.NewClient(p.runtime, p.network, address, p.token), address: address}
-		p.connections[address] = conn
+		conn = &connection{Client: transport.NewClient(p.runtime, p.network, address, p.token), address: address, key: key}
+		p.connections[key] = conn
 		p.descriptors.count.Add(1)
 	}
 	conn.userCount++
@@ -100,8 +114,8 @@ func (p *connectionPool) releaseLocked(conn *connection, idleTimeout time.Durati
 	p.closeIfExpired(conn, now)
 	if len(p.connections) > 1 && now.After(p.nextSweep) {
 		p.nextSweep = now.Add(shortageIdleTimeout)
-		for _, address := range slices.Sorted(maps.Keys(p.connections)) {
-			p.closeIfExpired(p.connections[address], now)
+		for _, key := range slices.Sorted(maps.Keys(p.connections)) {
+			p.closeIfExpired(p.connections[key], now)
 		}
 	}
 }
@@ -111,7 +125,7 @@ func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
 	isExpired := !now.Before(conn.expiry) || isShortage && now.Sub(conn.releaseTime) >= shortageIdleTimeout
 	if conn.userCount == 0 && (isExpired || p.isClosed.Load()) {
 		conn.Disconnect()
-		delete(p.connections, conn.address)
+		delete(p.connections, conn.key)
 		p.descriptors.count.Add(-1)
 	}
 }
@@ -131,9 +145,9 @@ func (p *connectionPool) close() {
 	p.isClosed.Store(true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, address := range slices.Sorted(maps.Keys(p.connections)) {
-		p.connections[address].Disconnect()
-		p.closeIfExpired(p.connections[address], time.Time{})
+	for _, key := range slices.Sorted(maps.Keys(p.connections)) {
+		p.connections[key].Disconnect()
+		p.closeIfExpired(p.connections[key], time.Time{})
 	}
 }
 
@@ -151,7 +165,11 @@ func (p *connectionPool) start(address string, requestType protocol.Type, prefix
 
 // startTagged is start on behalf of the client that tag names.
 func (p *connectionPool) startTagged(tag admission.Tag, address string, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) pooledCall {
-	conn := p.acquire(address)
+	return p.startOn(p.acquire(address), tag, requestType, prefix, payload, done)
+}
+
+// startOn is startTagged on a connection that the caller has acquired for the call.
+func (p *connectionPool) startOn(conn *connection, tag admission.Tag, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) pooledCall {
 	return pooledCall{conn.StartTagged(tag, requestType, prefix, payload, done), conn, p.runtime.Now()}
 }
 
