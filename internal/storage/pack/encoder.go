@@ -12,8 +12,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
-// maxPendingReads bounds the memory of a chunk of tiny payloads.
-const maxPendingReads = 4096
+const (
+	// stepBytes of a chunk are read, verified and encoded while they are in the processor's cache. See journal/large-blobs.md.
+	stepBytes = 64 * BlockBytes
+	// maxPendingReads bounds the memory of a step of tiny payloads.
+	maxPendingReads = 4096
+)
 
 // LogRead asks for the bytes of the pack's log at Offset, which lie in one batch.
 type LogRead struct {
@@ -51,11 +55,14 @@ type pendingBlock struct {
 // encoder turns content into chunks. After the first failure it does nothing.
 type encoder struct {
 	Streams
-	id ID
-	// content has not been written. It has capacity for a chunk and a payload block, and is never reallocated.
-	content    []byte
-	pending    []pendingBlock
-	reads      []LogRead
+	id        ID
+	fileBytes uint64
+	// content is not encoded yet. It has capacity for a step and a payload block, and is never reallocated.
+	content []byte
+	pending []pendingBlock
+	reads   []LogRead
+	// chunk is nil, or has the blocks from the last multiple of ChunkBytes up to fileOffset.
+	chunk      *buffer.Buffer
 	fileOffset uint64
 	err        error
 }
@@ -63,9 +70,9 @@ type encoder struct {
 // Encode produces the pack's file, and verifies each payload on the way. Besides the chunks that
 // WriteChunk has not released, it needs the memory of one chunk.
 func (l *Layout) Encode(streams Streams) error {
-	storage := buffer.Get(streams.ChunkBytes + record.BlockBytes)
+	storage := buffer.Get(stepBytes + record.BlockBytes)
 	defer storage.Release()
-	e := &encoder{Streams: streams, id: l.ID, content: storage.Bytes[:0]}
+	e := &encoder{Streams: streams, id: l.ID, fileBytes: l.Header.FileBytes(), content: storage.Bytes[:0]}
 	e.appendBytes(l.Header.encode(l.ID))
 	for _, run := range l.sortedRuns {
 		e.appendRun(run)
@@ -74,8 +81,9 @@ func (l *Layout) Encode(streams Streams) error {
 	e.appendBytes(l.directory)
 	l.builder.runs.EncodeRows(e.appendBytes)
 	if len(e.content) > 0 {
-		e.writeChunk(len(e.content))
+		e.encodeStep(len(e.content))
 	}
+	e.chunk.Release()
 	return e.err
 }
 
@@ -85,7 +93,7 @@ func (e *encoder) appendBytes(data []byte) {
 			return
 		}
 		e.content = append(e.content, part...)
-		e.writeFullChunks()
+		e.encodeFullSteps()
 	}
 }
 
@@ -111,7 +119,7 @@ func (e *encoder) appendPayload(entry *record.Entry) {
 		if len(e.pending) == maxPendingReads {
 			e.readPendingBlocks()
 		}
-		e.writeFullChunks()
+		e.encodeFullSteps()
 	}
 }
 
@@ -143,22 +151,35 @@ func (e *encoder) readPendingBlocks() {
 	e.pending = e.pending[:0]
 }
 
-func (e *encoder) writeFullChunks() {
-	for contentBytes := e.ChunkBytes / BlockBytes * blockContentBytes; len(e.content) >= contentBytes && e.err == nil; {
-		e.writeChunk(contentBytes)
+// encodeFullSteps leaves less content than the next step takes. A step ends with its chunk.
+func (e *encoder) encodeFullSteps() {
+	for e.err == nil {
+		contentBytes := min(stepBytes, e.ChunkBytes-e.findChunkOffset()) / BlockBytes * blockContentBytes
+		if len(e.content) < contentBytes {
+			return
+		}
+		e.encodeStep(contentBytes)
 	}
 }
 
-// writeChunk writes and removes the first contentBytes of the content.
-func (e *encoder) writeChunk(contentBytes int) {
+func (e *encoder) findChunkOffset() int { return int(e.fileOffset % uint64(e.ChunkBytes)) }
+
+// encodeStep moves the first contentBytes of the content to the chunk, and writes that if it is complete.
+func (e *encoder) encodeStep(contentBytes int) {
 	e.readPendingBlocks()
 	if e.err != nil {
 		return
 	}
-	sizeBytes := LocateBlocks(rangeset.Range{End: uint64(contentBytes)}).End
-	chunk := buffer.Get(int(sizeBytes))
-	e.id.encodeBlocks(chunk.Bytes, e.content[:contentBytes], e.fileOffset)
+	if e.chunk == nil {
+		e.chunk = buffer.Get(int(min(uint64(e.ChunkBytes), e.fileBytes-e.fileOffset)))
+	}
+	start := e.findChunkOffset()
+	end := start + int(LocateBlocks(rangeset.Range{End: uint64(contentBytes)}).End)
+	e.id.encodeBlocks(e.chunk.Bytes[start:end], e.content[:contentBytes], e.fileOffset)
 	e.content = append(e.content[:0], e.content[contentBytes:]...)
-	e.err = e.WriteChunk(chunk, e.fileOffset)
-	e.fileOffset += sizeBytes
+	e.fileOffset += uint64(end - start)
+	if end == len(e.chunk.Bytes) {
+		e.err = e.WriteChunk(e.chunk, e.fileOffset-uint64(end))
+		e.chunk = nil
+	}
 }
