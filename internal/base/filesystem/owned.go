@@ -1,6 +1,10 @@
 package filesystem
 
-import "github.com/rivenmoor/chainstore/internal/base/buffer"
+import (
+	"io"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+)
 
 // OwnedReader is a File whose ReadAt reads into a buffer of its own, and then copies that.
 type OwnedReader interface {
@@ -10,7 +14,7 @@ type OwnedReader interface {
 
 // ReadOwned is file.ReadAt into a new buffer, which saves an OwnedReader its copy. The result has the bytes
 // that were read and a capacity of length. It may be nil if there is an error other than io.EOF. The caller releases it.
-func ReadOwned(file File, length int, offset int64) (*buffer.Buffer, error) {
+func ReadOwned(file io.ReaderAt, length int, offset int64) (*buffer.Buffer, error) {
 	if reader, isOwned := file.(OwnedReader); isOwned {
 		return reader.ReadOwned(length, offset)
 	}
@@ -18,7 +22,7 @@ func ReadOwned(file File, length int, offset int64) (*buffer.Buffer, error) {
 }
 
 // ReadIntoNewBuffer is ReadOwned that always calls file.ReadAt.
-func ReadIntoNewBuffer(file File, length int, offset int64) (*buffer.Buffer, error) {
+func ReadIntoNewBuffer(file io.ReaderAt, length int, offset int64) (*buffer.Buffer, error) {
 	data := buffer.Get(length)
 	count, err := file.ReadAt(data.Bytes, offset)
 	data.Bytes = data.Bytes[:count]

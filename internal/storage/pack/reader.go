@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"fmt"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"io"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -41,6 +42,19 @@ func (r Reader) ReadBlocks(blocks []byte, fileOffset uint64) error {
 		return nil
 	}
 	return err
+}
+
+// ReadOwnedBlocks is ReadBlocks into a new buffer, which saves a filesystem.OwnedReader its copy. The caller releases it.
+func (r Reader) ReadOwnedBlocks(blocks rangeset.Range) (*buffer.Buffer, error) {
+	data, err := filesystem.ReadOwned(r.File, int(blocks.Length()), int64(blocks.Start))
+	if err != nil && !errors.Is(err, io.EOF) {
+		data.Release()
+		return nil, err
+	}
+	count := len(data.Bytes)
+	data.Bytes = data.Bytes[:blocks.Length()]
+	clear(data.Bytes[count:])
+	return data, nil
 }
 
 // AreBlocksInvalid reports whether the file has no valid block in the range blocks. It reads up to the first valid one.

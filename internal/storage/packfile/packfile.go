@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -70,9 +69,8 @@ func (a *Accessor) checkChunk(reader pack.Reader, blocks rangeset.Range) (invali
 	if a.Tasks.IsStopped() {
 		return nil, task.ErrStopped
 	}
-	chunk := buffer.Get(int(blocks.Length()))
+	chunk, err := reader.ReadOwnedBlocks(blocks)
 	defer chunk.Release()
-	err = reader.ReadBlocks(chunk.Bytes, blocks.Start)
 	switch {
 	case err == nil:
 		return reader.ID.FindInvalidBlocks(chunk.Bytes, blocks.Start), nil

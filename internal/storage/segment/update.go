@@ -1,14 +1,12 @@
 package segment
 
 import (
-	"errors"
-	"io"
-
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
 // OpenForUpdate opens an existing file of g for direct writes, which the caller passes to Disk.TrackWrite.
@@ -28,15 +26,5 @@ func (g Segment) ReadPackBlocks(requester diskqueue.Requester, blocks rangeset.R
 		return nil, err
 	}
 	defer file.Close()
-	return disk.RetryTransient(func() (*buffer.Buffer, error) {
-		data, err := filesystem.ReadOwned(file, int(blocks.Length()), int64(blocks.Start))
-		if err != nil && !errors.Is(err, io.EOF) {
-			data.Release()
-			return nil, err
-		}
-		count := len(data.Bytes)
-		data.Bytes = data.Bytes[:blocks.Length()]
-		clear(data.Bytes[count:])
-		return data, nil
-	})
+	return disk.RetryTransient(func() (*buffer.Buffer, error) { return pack.Reader{File: file}.ReadOwnedBlocks(blocks) })
 }
