@@ -2,7 +2,6 @@ package batch
 
 import (
 	"encoding/binary"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
@@ -34,9 +33,4 @@ func appendRecordAndChecksums(data []byte, r *record.Record, blockChecksums []ch
 		data = codec.AppendUint64(data, uint64(sum))
 	}
 	return data
-}
-
-func PeekLengths(data []byte, log cluster.EpochID, offset uint64) (int, int, error) {
-	header, err := decodeFixedHeader(data, log, offset)
-	return header.length, header.metadataBytes, err
 }

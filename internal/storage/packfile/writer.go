@@ -43,7 +43,7 @@ func (a *Accessor) Plan(sources []Source, starts rangeset.Range, isFull func(*pa
 	for _, source := range sources {
 		scanner := segment.NewCachedScanner(source.Slice)
 		isDone := false
-		for found := range func(yield func(segment.Span) bool) { a.scanMetadata(source, starts.End, yield) } {
+		for found := range scanner.ScanRange(rangeset.Range{Start: source.Start, End: starts.End}) {
 			switch {
 			case a.Tasks.IsStopped():
 				err = task.ErrStopped
