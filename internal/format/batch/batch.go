@@ -20,11 +20,9 @@
 package batch
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -223,36 +221,4 @@ func DecodeMetadata(data []byte, log cluster.EpochID, offset uint64) (*Batch, er
 		return nil, newCorruptError(log, offset, "%v", err)
 	}
 	return b, nil
-}
-
-// Decode is DecodeMetadata followed by VerifyPayloads.
-func Decode(data []byte, log cluster.EpochID, offset uint64) (*Batch, error) {
-	b, err := DecodeMetadata(data, log, offset)
-	if err != nil {
-		return nil, err
-	}
-	if err := b.VerifyPayloads(); err != nil {
-		return nil, err
-	}
-	return b, nil
-}
-
-// VerifyPayloads checks every payload checksum and block checksum, and the padding.
-func (b *Batch) VerifyPayloads() error {
-	end := b.metadataBytes
-	for index := range b.Entries {
-		entry := &b.Entries[index]
-		payload := b.Payload(entry)
-		end += len(payload)
-		if !entry.Kind.HasPayload() {
-			continue
-		}
-		if whole, blocks := record.ComputeChecksums(payload); whole != entry.Checksum || !slices.Equal(blocks, entry.Location.BlockChecksums) {
-			return newCorruptError(b.Log, b.Offset, "payload checksum mismatch in record %d", index)
-		}
-	}
-	if padding := b.Bytes[end:]; bytes.Count(padding, []byte{0}) != len(padding) {
-		return newCorruptError(b.Log, b.Offset, "padding is not zero")
-	}
-	return nil
 }

@@ -168,15 +168,20 @@ func ComputeChecksums(payload []byte) (whole checksum.Sum, blocks []checksum.Sum
 		return checksum.Compute(payload), nil
 	}
 	for index := range blocks {
-		block := payload[index*BlockBytes : min((index+1)*BlockBytes, len(payload))]
-		blocks[index] = checksum.Compute(block)
-		if len(block) == BlockBytes {
-			whole = blockShift.Combine(whole, blocks[index])
-		} else {
-			whole = whole.Extend(block)
-		}
+		blocks[index] = checksum.Compute(payload[index*BlockBytes : min((index+1)*BlockBytes, len(payload))])
 	}
-	return whole, blocks
+	return CombineBlockChecksums(blocks, uint64(len(payload))), blocks
+}
+
+// CombineBlockChecksums returns the checksum of a payload of payloadBytes from its block checksums.
+func CombineBlockChecksums(blocks []checksum.Sum, payloadBytes uint64) (whole checksum.Sum) {
+	for _, sum := range blocks[:payloadBytes/BlockBytes] {
+		whole = blockShift.Combine(whole, sum)
+	}
+	if lastBytes := payloadBytes % BlockBytes; lastBytes > 0 {
+		whole = whole.Combine(blocks[len(blocks)-1], lastBytes)
+	}
+	return whole
 }
 
 // AppendLog appends the 16 bytes that name a log in stored data.

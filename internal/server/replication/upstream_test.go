@@ -220,6 +220,23 @@ func TestUnfinishedBatchIsResentOnANewStream(t *testing.T) {
 	}
 }
 
+// The two pieces have as many bytes as their batch, and the first has the whole payload.
+func TestOverlappingPieceEndsTheStream(t *testing.T) {
+	runMiddleTest(t, false, func(m *middleTest) {
+		_, isClosed := m.acceptTail()
+		m.connectHead(m.replica.ServeUpstream)
+		lane := m.connectHead(m.replica.ServeLane)
+		m.sendPiece(lane, m.log, 0, m.batchBytes-1)
+		corrupt := bytes.Clone(m.log)
+		corrupt[testPieceBytes] ^= 1
+		m.sendPiece(lane, corrupt, testPieceBytes, testPieceBytes+1)
+		m.expectAtTail(0, m.batchBytes-1)
+		if durable := m.replica.Progress().Durable; durable != 0 || !isClosed.Load() {
+			m.Errorf("durable=%d is_closed=%t, expected 0 and the end of the tail's stream", durable, isClosed.Load())
+		}
+	})
+}
+
 func TestSuccessorThatReconnectsInMidBatchGetsAllOfIt(t *testing.T) {
 	runMiddleTest(t, false, func(m *middleTest) {
 		tail, _ := m.acceptTail()

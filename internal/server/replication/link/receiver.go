@@ -3,6 +3,8 @@ package link
 import (
 	"errors"
 	"fmt"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -56,8 +58,14 @@ type Receiver struct {
 
 // arrival is a batch that is not accepted yet. It holds one reference to body.
 type arrival struct {
-	body          *buffer.Buffer
+	body *buffer.Buffer
+	// claimed has the ranges of body whose pieces have started to arrive. No byte is received twice.
+	claimed       rangeset.Set
 	receivedBytes int
+	// metadata is nil until the first piece is complete. It then lets each piece be checked while it is in the
+	// processor's cache, and beside the other lanes. validBlocks has the ranges of body that have passed.
+	metadata    atomic.Pointer[batch.Batch]
+	validBlocks rangeset.Set
 	// verified is nil until the batch is complete and has passed its checks.
 	verified *batch.Batch
 }
@@ -153,7 +161,7 @@ func (r *Receiver) receiveBatch(conn *transport.Conn, sizeBytes int) error {
 	if err := conn.ReadCountedBody(body.Bytes, &r.arrivedBytes); err != nil {
 		return err
 	}
-	return r.finishBatch(batch.PeekOffset(body.Bytes), body)
+	return r.finishBatch(batch.PeekOffset(body.Bytes), body, nil)
 }
 
 func (r *Receiver) receivePiece(conn *transport.Conn, sizeBytes int) error {
@@ -171,15 +179,28 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sizeBytes int) error {
 	if err := conn.ReadCountedBody(piece.Body.Bytes[piece.Start:piece.End], &r.arrivedBytes); err != nil {
 		return err
 	}
+	validBlocks := r.verifyPiece(pending, piece)
 	r.mutex.Lock()
+	pending.validBlocks = pending.validBlocks.Add(validBlocks)
 	pending.receivedBytes += sizeBytes
 	isComplete := pending.receivedBytes >= len(piece.Body.Bytes)
 	r.mutex.Unlock()
 	if isComplete {
-		return r.finishBatch(piece.BatchOffset, piece.Body)
+		return r.finishBatch(piece.BatchOffset, piece.Body, pending.validBlocks)
 	}
 	r.handler.RelayPiece(r, piece)
 	return nil
+}
+
+// verifyPiece returns the range of the valid blocks that it has found in piece. finishBatch checks all others.
+func (r *Receiver) verifyPiece(pending *arrival, piece Piece) rangeset.Range {
+	if piece.Start == 0 && piece.End < len(piece.Body.Bytes) {
+		pending.metadata.Store(batch.DecodeFirstPiece(piece.Body.Bytes, piece.End, r.epoch, piece.BatchOffset))
+	}
+	if metadata := pending.metadata.Load(); metadata != nil {
+		return metadata.VerifyPiece(rangeset.Range{Start: uint64(piece.Start), End: uint64(piece.End)})
+	}
+	return rangeset.Range{}
 }
 
 // findArrival returns the batch of a piece, which it adds for the first one. The caller releases one reference to its body.
@@ -188,7 +209,8 @@ func (r *Receiver) findArrival(position protocol.PiecePosition, sizeBytes int) (
 	defer r.mutex.Unlock()
 	batchBytes := int(position.BatchBytes)
 	pending := r.arrivals[position.BatchOffset]
-	isInBatch := position.BatchBytes <= batch.MaxBytes && uint64(position.Start)+uint64(sizeBytes) <= uint64(position.BatchBytes)
+	claim := rangeset.Range{Start: uint64(position.Start), End: uint64(position.Start) + uint64(sizeBytes)}
+	isInBatch := position.BatchBytes <= batch.MaxBytes && claim.End <= uint64(position.BatchBytes)
 	switch {
 	case r.err != nil:
 		return nil, r.err
@@ -197,18 +219,19 @@ func (r *Receiver) findArrival(position protocol.PiecePosition, sizeBytes int) (
 	case pending == nil:
 		pending = &arrival{body: buffer.GetContiguous(batchBytes)}
 		r.arrivals[position.BatchOffset] = pending
-	case len(pending.body.Bytes) != batchBytes || pending.receivedBytes+sizeBytes > batchBytes:
+	case len(pending.body.Bytes) != batchBytes || pending.verified != nil || slices.ContainsFunc(pending.claimed, claim.Overlaps):
 		return nil, fmt.Errorf("piece of %d bytes at %+v does not fit a batch of %d bytes, of which %d have arrived",
 			sizeBytes, position, len(pending.body.Bytes), pending.receivedBytes)
 	}
+	pending.claimed = pending.claimed.Add(claim)
 	pending.body.Retain()
 	return pending, nil
 }
 
-// finishBatch verifies that body is the batch at offset. It then delivers the batches that are next in the log,
-// unless another task does.
-func (r *Receiver) finishBatch(offset uint64, body *buffer.Buffer) error {
-	decoded, err := batch.Decode(body.Bytes, r.epoch, offset)
+// finishBatch verifies that body is the batch at offset, apart from validBlocks. It then delivers the batches that are
+// next in the log, unless another task does.
+func (r *Receiver) finishBatch(offset uint64, body *buffer.Buffer, validBlocks rangeset.Set) error {
+	decoded, err := batch.DecodeRemaining(body.Bytes, r.epoch, offset, validBlocks)
 	if err != nil {
 		return err
 	}
