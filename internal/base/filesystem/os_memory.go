@@ -8,12 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
-const (
-	hugePageBytes = 2 << 20
-	// Each MADV_COLLAPSE first waits for a kernel task on every busy processor, so one call covers collapseBytes.
-	// That much is added to the resident memory meanwhile.
-	collapseBytes = 16 * hugePageBytes
-)
+const hugePageBytes = 2 << 20
 
 // Allocate gives an empty file on tmpfs huge pages where the kernel allows that. A write
 // to those takes a third of the time of an append. See journal/log-writer.md.
@@ -28,27 +23,24 @@ func (f *directFile) Allocate(sizeBytes int64) error {
 
 // allocateHugePages extends a file on tmpfs to sizeBytes, a multiple of hugePageBytes. It needs Linux 6.1.
 func allocateHugePages(descriptor int, sizeBytes int64) error {
-	// MADV_COLLAPSE needs a mapping that is aligned like the file.
-	region, err := unix.Mmap(-1, 0, collapseBytes+hugePageBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	// MADV_COLLAPSE needs a mapping that is aligned like the file. A short one adds little to the resident memory.
+	region, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = unix.Munmap(region) }() // It fails only for memory that was not mapped.
-	aligned := region[-uintptr(unsafe.Pointer(&region[0]))%hugePageBytes:]
-	for start := int64(0); start < sizeBytes; start += collapseBytes {
+	aligned := region[-uintptr(unsafe.Pointer(&region[0]))%hugePageBytes:][:hugePageBytes]
+	for offset := int64(0); offset < sizeBytes; offset += hugePageBytes {
 		// The loop outlasts the processors that a single call adds, and would then starve the other tasks.
 		platform.PrepareToBlock()
-		length := min(collapseBytes, sizeBytes-start)
 		// MADV_COLLAPSE skips a range without any page.
-		for end := start + hugePageBytes; end <= start+length; end += hugePageBytes {
-			if _, err := unix.Pwrite(descriptor, []byte{0}, end-1); err != nil {
-				return err
-			}
-		}
-		if _, err := unix.MmapPtr(descriptor, start, unsafe.Pointer(&aligned[0]), uintptr(length), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+		if _, err := unix.Pwrite(descriptor, []byte{0}, offset+hugePageBytes-1); err != nil {
 			return err
 		}
-		if err := unix.Madvise(aligned[:length], unix.MADV_COLLAPSE); err != nil {
+		if _, err := unix.MmapPtr(descriptor, offset, unsafe.Pointer(&aligned[0]), hugePageBytes, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+			return err
+		}
+		if err := unix.Madvise(aligned, unix.MADV_COLLAPSE); err != nil {
 			return err
 		}
 	}
