@@ -152,6 +152,7 @@ func (e *exchange) finishCall(now time.Time) {
 	}
 	latency := max(now.Sub(call.sendTime), time.Nanosecond)
 	e.window.release(&e.slot, latency, now)
+	c.pool.recordTransfer(call.conn.address, e.measureTransferBytes())
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
 		e.recordTailLatency(latency, now)
@@ -294,7 +295,7 @@ func (e *exchange) startAttempt(projection *cluster.Projection) {
 		payload.Retain()
 	}
 	prefix := e.request.encode(projection.ID(), e.isAmbiguous)
-	conn := e.acquireConnection(selectMember(projection, e.role).Address)
+	conn := o.client.pool.acquireForTransfer(selectMember(projection, e.role).Address, e.measureTransferBytes())
 	e.call = o.client.pool.startOn(conn, admission.ExtractTag(o.ctx), requestType, prefix, payload, o.signal)
 	e.epoch = projection.Epoch
 }

@@ -39,13 +39,13 @@ func (c *droppingConn) WriteBuffers(buffers [][]byte) error {
 	return c.Conn.WriteBuffers(buffers)
 }
 
-// appendLargeBlobs appends 96 blobs of 1 MiB from 32 tasks, and returns the connections that carried any of them.
+// appendLargeBlobs appends 192 blobs of 1 MiB from 32 tasks, and returns the connections that carried any of them.
 func appendLargeBlobs(m *mockCluster) (c *Client, used []*droppingConn) {
 	sockets := &droppingNetwork{Network: m.sockets}
 	m.sockets, m.chains[0].isForgetful = sockets, true
 	c = m.newClient()
 	blob := string(make([]byte, 1<<20))
-	platform.RunParallel(m.process, 96, 32, func(int) { m.appendText(c, "camera", blob) })
+	platform.RunParallel(m.process, 192, 32, func(int) { m.appendText(c, "camera", blob) })
 	for _, conn := range sockets.conns {
 		if conn.writtenBytes >= len(blob) {
 			used = append(used, conn)
@@ -68,6 +68,7 @@ func TestLargeBlobsUseExtraConnectionsOnlyOnAFastLink(t *testing.T) {
 func TestBrokenConnectionIsReplacedWhileTheOthersGetReceipts(t *testing.T) {
 	for _, brokenIndex := range []int{0, maxExtraConnectionCount} {
 		runMock(t, 1, func(m *mockCluster, _ *Client) {
+			m.clientHost.BytesPerSecond = 1000e6
 			c, used := appendLargeBlobs(m)
 			used[brokenIndex].isDropping = true
 			const taskCount, maxLatency = 1 + maxExtraConnectionCount, disconnectTimeout + time.Second

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"maps"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ var getProcessDescriptors = sync.OnceValue(func() *descriptorBudget {
 // of a slow link does not count.
 const disconnectTimeout = 5 * time.Second
 
-// connectionPool shares one connection per server, and the extra ones of acquireLeastUsed. It has no timer: an expired
+// connectionPool shares one connection per server, and the extra ones of acquireForTransfer. It has no timer: an expired
 // connection is closed when any connection is released. It is safe for concurrent use.
 type connectionPool struct {
 	runtime     platform.Runtime
@@ -60,6 +61,8 @@ type connection struct {
 	*transport.Client
 	// key is the index in connectionPool.connections. It equals address except for an extra connection.
 	address, key string
+	// largeTransfers of a server's first connection includes those of the extra ones.
+	largeTransfers throughput.Meter
 	// isTested is true while a test of testIfQuiet is in flight.
 	isTested            atomic.Bool
 	userCount           int

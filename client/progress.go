@@ -82,9 +82,7 @@ func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
 		quietStart = laterTime(sendTime, activity.LastProgress)
 	}
 	wakeTime = c.router.probeIfQuiet(e.chain, e.role, address, quietStart, interval, now, e.operation.signal)
-	if e.role == roleHead {
-		wakeTime = earlierTime(wakeTime, c.router.testIfQuiet(e.chain, e.call, now))
-	}
+	wakeTime = earlierTime(wakeTime, c.router.testIfQuiet(e.chain, e.call, now))
 	var recheckTime time.Time
 	e.suspicion, recheckTime = c.router.assessServer(e.chain, e.role, address, e.estimateResendTime(), now)
 	if recheckTime.After(now) {

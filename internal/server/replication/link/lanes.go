@@ -4,6 +4,7 @@ package link
 // So a member sends all but its smallest batches over several lanes. See journal/lanes.md and journal/striped-links.md.
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"math"
 	"sync/atomic"
 	"time"
@@ -23,10 +24,6 @@ const (
 	// a limit the lanes overflowed the link's queue, and retransmissions tripled the p99.
 	minLaneWindowBytes = 192 << 10
 	laneBytesPerSecond = 50e6
-	// A short link uses only its first lane until it carries minBusyBytesPerSecond, measured over rateInterval. One task can
-	// encrypt that much, and the link may be the limit: batches that shared it would then all arrive late.
-	minBusyBytesPerSecond = 200e6
-	rateInterval          = 100 * time.Millisecond
 	// These divide Sender.PieceBytes into the largest piece on a long link, and the largest batch that takes no lane.
 	longLinkDivisor = 8
 	noLaneDivisor   = 32
@@ -41,24 +38,8 @@ type Lanes struct {
 	roundTrip time.Duration
 	// nextIndex is the lane after the one that was selected last.
 	nextIndex int
-	meter     rateMeter
-}
-
-// rateMeter measures the bytes that the sockets have accepted. Only writtenBytes may be used concurrently.
-type rateMeter struct {
-	// writtenBytes counts from startTime.
-	writtenBytes atomic.Int64
-	startTime    time.Time
-	wasBusy      bool
-}
-
-// isBusy reports whether the last whole interval had minBusyBytesPerSecond.
-func (m *rateMeter) isBusy(now time.Time) bool {
-	if elapsed := now.Sub(m.startTime).Abs(); elapsed >= rateInterval {
-		m.wasBusy = float64(m.writtenBytes.Swap(0)) >= minBusyBytesPerSecond*elapsed.Seconds()
-		m.startTime = now
-	}
-	return m.wasBusy
+	// meter has the bytes that the sockets have accepted. A short link uses only its first lane unless it is fast.
+	meter throughput.Meter
 }
 
 // lane is the sending end of a lane stream.
@@ -124,7 +105,7 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 			Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
 			Sent: func() {
 				lane.queuedBytes.Add(-int64(pieceBytes))
-				l.meter.writtenBytes.Add(int64(pieceBytes))
+				l.meter.Add(pieceBytes)
 			},
 		})
 		start += pieceBytes
@@ -134,7 +115,7 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 // selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
-	if !l.isLong() && !l.meter.isBusy(l.runtime.Now()) {
+	if !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,8 @@ import (
 )
 
 func TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy(t *testing.T) {
-	const busyBytes = minBusyBytesPerSecond * int64(rateInterval) / int64(time.Second)
+	const rateInterval = throughput.MeterInterval
+	const busyBytes = throughput.MinFastBytesPerSecond * int64(rateInterval) / int64(time.Second)
 	synctest.Test(t, func(t *testing.T) {
 		l := &Lanes{runtime: platform.System{}, lanes: []*lane{{}, {}, {}}}
 		l.lanes[1].queuedBytes.Store(1)
@@ -28,7 +30,7 @@ func TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy(t *testing.T) {
 			{"long", 0, 0, minLongRoundTrip, []int{0, 2}},
 		} {
 			l.roundTrip = step.roundTrip
-			l.meter.writtenBytes.Add(step.writtenBytes)
+			l.meter.Add(int(step.writtenBytes))
 			time.Sleep(step.elapsed)
 			if actual := []int{slices.Index(l.lanes, l.selectLane()), slices.Index(l.lanes, l.selectLane())}; !slices.Equal(actual, step.expected) {
 				t.Errorf("%s: lanes = %v, expected %v", step.name, actual, step.expected)
