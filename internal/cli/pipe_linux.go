@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"io"
 	"io/fs"
 	"os"
@@ -29,20 +28,16 @@ func enlargePipe(stream any) {
 	}
 }
 
-const (
-	// One processor copies less than a cluster stores, so up to maxPipeTasks copy pipeTaskBytes each.
-	// That leaves the producer a quarter of a pipe of pipeBytes.
-	maxPipeTasks  = 3
-	pipeTaskBytes = pipeBytes / 4
-)
+// teeBytes leaves the producer three quarters of a pipe of pipeBytes.
+const teeBytes = pipeBytes / 4
 
 // pipeReader reads a pipe without holding its lock during the copy, so that the producer copies at the same time.
 // That is up to 1.5 times as fast (journal/streams.md). It duplicates the references to the pipe's pages into a private
 // pipe, reads that, and only then discards them: a producer that uses vmsplice reuses its pages once they have left.
 type pipeReader struct {
 	input syscall.RawConn
-	// private has the read and the write end of each task's pipe.
-	private [maxPipeTasks][2]int
+	// private has the read and the write end.
+	private [2]int
 	null    int
 }
 
@@ -60,12 +55,10 @@ func openFrameInput(stdin io.Reader) (io.Reader, error) {
 	var inputError, nullError error
 	r.input, inputError = file.SyscallConn()
 	r.null, nullError = unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	for index := range r.private {
-		if err := errors.Join(inputError, nullError, unix.Pipe2(r.private[index][:], unix.O_CLOEXEC)); err != nil {
-			return nil, fmt.Errorf("prepare to read stdin: %w", err)
-		}
-		_, _ = unix.FcntlInt(uintptr(r.private[index][0]), unix.F_SETPIPE_SZ, pipeBytes) // A smaller one is only slower.
+	if err := errors.Join(inputError, nullError, unix.Pipe2(r.private[:], unix.O_CLOEXEC)); err != nil {
+		return nil, fmt.Errorf("prepare to read stdin: %w", err)
 	}
+	_, _ = unix.FcntlInt(uintptr(r.private[0]), unix.F_SETPIPE_SZ, teeBytes) // A smaller one is only slower.
 	return r, nil
 }
 
@@ -74,7 +67,7 @@ func (r *pipeReader) Read(data []byte) (count int, err error) {
 		return 0, nil
 	}
 	waitError := r.input.Read(func(descriptor uintptr) bool {
-		count, err = r.copyPages(int(descriptor), data[:min(len(data), maxPipeTasks*pipeTaskBytes)])
+		count, err = r.copyPages(int(descriptor), data[:min(len(data), teeBytes)])
 		return !errors.Is(err, unix.EAGAIN)
 	})
 	if err := cmp.Or(waitError, err); err != nil {
@@ -88,40 +81,18 @@ func (r *pipeReader) Read(data []byte) (count int, err error) {
 
 // copyPages blocks, if at all, only in tee. The other calls find their bytes in a pipe.
 func (r *pipeReader) copyPages(input int, data []byte) (int, error) {
-	count, err := unix.Tee(input, r.private[0][1], len(data), 0)
+	count, err := unix.Tee(input, r.private[1], len(data), 0)
 	for errors.Is(err, unix.EINTR) {
-		count, err = unix.Tee(input, r.private[0][1], len(data), 0)
+		count, err = unix.Tee(input, r.private[1], len(data), 0)
 	}
-	if err == nil {
-		err = r.readPrivatePipes(data[:count])
+	for rest := data[:max(count, 0)]; err == nil && len(rest) > 0; {
+		var readBytes int
+		readBytes, err = unix.Read(r.private[0], rest)
+		rest = rest[max(readBytes, 0):]
 	}
 	for remainingBytes := int(count); err == nil && remainingBytes > 0; {
 		discardedBytes, spliceError := unix.Splice(input, nil, r.null, nil, remainingBytes, 0)
 		remainingBytes, err = remainingBytes-int(discardedBytes), spliceError
 	}
 	return int(count), err
-}
-
-// readPrivatePipes fills data from the first private pipe, which has exactly that much. It moves leading parts to the
-// other pipes, since a read holds the lock of its pipe.
-func (r *pipeReader) readPrivatePipes(data []byte) error {
-	var parts [maxPipeTasks][]byte
-	taskCount := (len(data)-1)/pipeTaskBytes + 1
-	for index := taskCount - 1; index > 0; index-- {
-		movedBytes, err := unix.Splice(r.private[0][0], nil, r.private[index][1], nil, len(data)/(index+1), 0)
-		if err != nil {
-			return err
-		}
-		parts[index], data = data[:movedBytes], data[movedBytes:]
-	}
-	parts[0] = data
-	var failures [maxPipeTasks]error
-	platform.RunParallel(platform.System{}, taskCount, taskCount, func(index int) {
-		for rest := parts[index]; failures[index] == nil && len(rest) > 0; {
-			var readBytes int
-			readBytes, failures[index] = unix.Read(r.private[index][0], rest)
-			rest = rest[max(readBytes, 0):]
-		}
-	})
-	return errors.Join(failures[:]...)
 }
