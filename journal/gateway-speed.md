@@ -42,3 +42,29 @@ The request now has a connection that holds only its server.
 
 `TestResumedGatewayReportsNoFalseAbsence` pauses each server until its chain has stored newer data, and resumes it with requests for that data in its sockets. Without the confirmation of a manifest's read, it fails with 404.
 
+## Results and what is left
+
+| 32 cores, the runs above | chainstore | MinIO |
+| --- | --- | --- |
+| Objects of 6 KB, 16 readers, per second | 8,362, 8,539, 9,774 | 10,274, 10,992, 12,535 |
+| Ranges of 16 KiB, 16 readers, per second | 4,471, 4,916, 5,815 | 6,498, 6,771, 8,327 |
+| boto3 upload of 500 MB, MB/s | 268, 282, 335; before: 319, 257, 283 | 238, 273, 322 |
+| boto3 download, MB/s | 214, 186, 251 | 189, 203, 238 |
+| fsspec `find` of 800 objects, ms | 9, 16, 8; with s3fs: 87, 112, 77 | With s3fs: 148, 117, 125 |
+| fsspec `cat` of those, ms | 390, 560, 291; with s3fs: 2,202, 3,144, 2,009 | With s3fs: 3,207, 2,712, 2,149 |
+
+| 3 cores of a busy machine for clients and servers, 2 s per case | chainstore | MinIO |
+| --- | --- | --- |
+| 16 readers of 60 MB objects over S3, MB/s | 1,733, 1,319, 1,914 | 1,511, 1,459, 1,235 |
+| The same over HTTP; with the Go client | 1,836, 1,263, 1,635; 1,405, 954, 1,109 | |
+| 16 readers of 1 MB objects, MB/s | 1,129, 1,008, 1,027 | 800, 1,011, 779 |
+| 16 readers of 6 KB objects, per second | 6,356, 6,063, 6,520 | 3,623, 5,678, 3,828 |
+| 500 downloads at once, MB/s; none was refused | 1,303, 1,119, 1,295 | 1,402, 1,720, 1,450 |
+| `get`; `cat` of 500 MB, MB/s | 552, 396, 683; 718, 754, 719 | |
+
+- **16 readers on 32 cores reach 0.72 to 0.83 times MinIO, which misses the target.** On 3 cores the median is ahead, so the CPU time per byte is not the cause.
+  A server takes at most 16 processors, and MinIO all 32. That is the next thing to test, with `GOMAXPROCS=32`; it was not measured. Neither was a cluster of several chains.
+- In a profile of the gateway, AES takes 21%, the kernel's copies and its zeroing of socket pages 21%, CRCs 8% and `memmove` 7%.
+- A small read waits for a confirmation of the epoch, and a range of a large object for two. MinIO's single process needs none.
+- boto3 used 1.1 s of CPU for 400 MB, so on 32 cores the client limits both systems. The upload is 3 to 13% ahead, which is within the noise; the changes show no gain for it.
+  On 3 cores, single runs gave 154 MB/s before and 225 after, against MinIO's 346: three copies pass through TLS, and the gateway computes both an MD5 and a SHA-256.
