@@ -56,7 +56,7 @@ SHA-256 takes 37% for a pack, and copies and system calls 47% for a chunk. A CRC
 ## Checks
 
 - 1,800 seeds of `TestRestoreSeeds`, of a target of 20,000. In one, a pack's upload ended 30 s after its start, and after the operator had declared its range lost.
-  The servers answer `data_lost` for it, so the invariant now exempts that case, and the manual states it.
+  The invariant exempted that case at first. [Later checks and measurements](mirror-acceptance.md) replace that.
 - Ten runs of each restore of real processes under load: onto spares, onto reinstalled servers, and of the site.
 - A block that three servers have lost is read and repaired within a test of 4 s, from a directory. It is also read from MinIO.
 

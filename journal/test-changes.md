@@ -120,3 +120,18 @@ So the files of scope-1, scope-3, waiver-3, migrate-5, partial-2, quorum-6, repl
 Each fixed bug that lost data, answered wrongly or leaked has a file in [bugs/](bugs/) and a test. K8, K17, K19 and upload-7 are limits in the manual, and only K8 keeps its script.
 The test of [catalog-2](bugs/catalog-2.md) cannot fail without its fix until Pebble has a newer format. The reviewer ran 51 mutants, 7 of them new, which undo a fix, had been edited, or name a restored test. All were killed.
 With the images of devices, 1,660 new seeds of the simulation passed, as did 3,000 of each test of combined faults.
+
+## After 8e288490
+
+These had become weaker with the persist marks and the mirror, and are restored:
+
+| Test | What had happened | Now |
+| --- | --- | --- |
+| Rule scripts | Each log format had 5 seeds | 10. A larger garbage allowance and a cache of decoded projections saved a third of each seed's CPU, so the package costs about 1.3 times as much |
+| Simulation, loss of an unacknowledged batch below a mark | The run ended, in 1 of 150 seeds | An operator may declare exactly that range, and every receipt is read back. Only that batch's records, its segment and the waits for the declaration are excused |
+| Two batches on a slow link | The first batch was held for 50 ms | No delay. Of a head, only the egress is slow, so both requests arrive |
+| [K25](bugs/K25.md) | Only the mechanism was tested | The latency script is back among the slow known bugs, and must pass. It was not run |
+| Restore, a late upload into a declared range | It was excused | It must become readable within 60 s |
+| Probes after the faults | A client with an older map probed another chain | The receipt must come from the probed chain |
+
+The check of R17 was [replaced](bugs/seed-unnamed-segment.md), and [three checks of a restore](mirror-acceptance.md#what-the-seeds-found) accept one more case each.
