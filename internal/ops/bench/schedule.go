@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	// payload and operationOverheadBytes for its stack.
 	maxOutstandingBytes    = 2 << 30
 	operationOverheadBytes = 16 << 10
+	// One task of an open loop starts at most maxGeneratorRate operations per second, since each start may wake a thread.
+	maxGeneratorRate = 20_000
 )
 
 // operation is an append of sizeBytes, or a read if sizeBytes is zero.
@@ -77,21 +81,29 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 		}
 	}
 
-	for index := 0; ; index++ {
-		seconds := float64(index) / perSecond
-		if l.config.Duration > 0 && seconds >= l.config.Duration.Seconds() {
-			return
-		}
-		next := operation{l.connections[rand.IntN(len(l.connections))], drawSize(), l.meter.start.Add(time.Duration(seconds * float64(time.Second)))}
-		if !l.waitUntil(next.scheduled) || !l.admitBytes(next.sizeBytes) || outstanding.Acquire(ctx, computeCost(next)) != nil {
-			return
-		}
-		select {
-		case queue <- next:
-		default:
-			workers.Go(func() { runWorker(next) })
+	generatorCount := int(math.Ceil(min(perSecond/maxGeneratorRate, float64(runtime.GOMAXPROCS(0)))))
+	generate := func(firstIndex int) {
+		for index := firstIndex; ; index += generatorCount {
+			seconds := float64(index) / perSecond
+			if l.config.Duration > 0 && seconds >= l.config.Duration.Seconds() {
+				return
+			}
+			next := operation{l.connections[rand.IntN(len(l.connections))], drawSize(), l.meter.start.Add(time.Duration(seconds * float64(time.Second)))}
+			if !l.waitUntil(next.scheduled) || !l.admitBytes(next.sizeBytes) || outstanding.Acquire(ctx, computeCost(next)) != nil {
+				return
+			}
+			select {
+			case queue <- next:
+			default:
+				workers.Go(func() { runWorker(next) })
+			}
 		}
 	}
+	var generators sync.WaitGroup
+	for firstIndex := range generatorCount {
+		generators.Go(func() { generate(firstIndex) })
+	}
+	generators.Wait()
 }
 
 // waitUntil reports whether the timed interval lasts until deadline. It
