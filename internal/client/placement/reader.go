@@ -7,8 +7,8 @@ const (
 	// ReaderCount members may serve reads: the tail, which has the rank 0, and those before it.
 	ReaderCount = 3
 	// While the tail answers within spillLatency, no read goes elsewhere. That keeps a block in one
-	// page cache, and a client at one connection per chain.
-	spillLatency = 500 * time.Microsecond
+	// page cache, a client at one connection per chain, and many reads in each confirmation.
+	spillLatency = 5 * time.Millisecond
 	// Otherwise one read in sampleInterval measures another member than the fastest.
 	sampleInterval = 32
 	// A read also goes to a second member after hedgeMultiple times that one's latency, and at least minReadHedgeDelay.
