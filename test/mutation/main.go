@@ -1,5 +1,5 @@
 // Command mutation checks that the tests can fail. It breaks one clause of a rule in
-// docs/guarantees.md at a time, requires a named test to fail, and prints the results
+// docs/protocol.md at a time, requires a named test to fail, and prints the results
 // as a Markdown table. It applies each mutant with the go command's -overlay flag, so
 // it never modifies the source tree. Run it from the module's root.
 package main

@@ -1,6 +1,6 @@
 //go:build long
 
-// Package rules specifies the protocol rules of docs/guarantees.md as scripts. Each script
+// Package rules specifies the protocol rules of docs/protocol.md as scripts. Each script
 // runs real servers on the simulation's scheduler, network and disks, brings them into
 // the one state that a rule is about, and checks their answers to single requests.
 package rules

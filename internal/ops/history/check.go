@@ -16,7 +16,7 @@ const RecoveryTimeout = 15 * time.Second
 
 // Violation is a result that a promise or a rule forbids.
 type Violation struct {
-	// Promise identifies the violated promise or rule of docs/guarantees.md.
+	// Promise identifies the violated promise of docs/guarantees.md, or rule of docs/protocol.md.
 	Promise string `json:"promise"`
 	Message string `json:"message"`
 	// Operations holds the offending operation, then any that it contradicts.
