@@ -88,6 +88,11 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 	return route.isUrgent, s.checkRelay(route.permission)
 }
 
+// IsNonblocking implements transport.InlineSession.
+func (s *session) IsNonblocking(header transport.Header) bool {
+	return header.Type == protocol.TypeWrite || header.Type == protocol.TypeRead
+}
+
 // Identify schedules all connections of a token as one client. Only a server, whose HTTP
 // gateway acts for others, may name another client.
 func (s *session) Identify(header transport.Header) admission.Tag {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
@@ -21,7 +22,7 @@ const (
 	cancelBodyBytes      = 8
 )
 
-// serverConn is an accepted connection. One task reads its requests.
+// serverConn is an accepted connection. Its reader is its own task, or an event loop while that task waits.
 type serverConn struct {
 	*Conn
 	server  *Server
@@ -31,6 +32,8 @@ type serverConn struct {
 	cancellation admission.Cancellation
 	outstanding  outstandingRequests
 	writer       responseWriter
+	// polled is nil until the connection has joined an event loop.
+	polled atomic.Pointer[platform.PolledSocket]
 
 	// The reader owns these fields. deadline is the session's. No read or wait of the reader outlasts it.
 	deadline, acceptTime time.Time
@@ -96,7 +99,11 @@ func (c *serverConn) waitForFirstFrame(isReserved bool) error {
 func (c *serverConn) serveRequests(isReserved bool) {
 	c.updateDeadline()
 	err := c.waitForFirstFrame(isReserved)
+	serveInline := c.serveInline
 	for err == nil && !c.isDetached {
+		if polled := c.polled.Load(); polled != nil {
+			polled.ServeInline(serveInline)
+		}
 		err = c.serveRequest()
 		c.updateDeadline()
 	}
@@ -144,16 +151,13 @@ func (c *serverConn) serveRequest() error {
 	if header.Type == protocol.TypeCancel && header.BodyBytes == cancelBodyBytes {
 		return c.cancelRequest()
 	}
-	c.busyStart = time.Time{}
-	isUrgent, refusal := c.screenRequest(header)
-	c.updateDeadline()
-	request := &Request{Header: header, conn: c, clientID: c.identifyClient(header)}
-	request.cancellation.Parent = &c.cancellation
+	request, isUrgent, refusal := c.startRequest(header)
 	if !c.outstanding.add(request, isUrgent || header.isFromPeer(), c.observeWait) {
 		return net.ErrClosed
 	}
 	receivedBytes := 0
 	if refusal == nil {
+		c.joinEventLoop(header)
 		c.classifySocket(header)
 		receivedBytes, err = c.receiveBody(request, isUrgent)
 	}
@@ -173,6 +177,16 @@ func (c *serverConn) serveRequest() error {
 		c.session.Handle(request)
 	}
 	return nil
+}
+
+// startRequest screens a request. The caller adds it to outstanding before it replies.
+func (c *serverConn) startRequest(header Header) (request *Request, isUrgent bool, refusal error) {
+	c.busyStart = time.Time{}
+	isUrgent, refusal = c.screenRequest(header)
+	c.updateDeadline()
+	request = &Request{Header: header, conn: c, clientID: c.identifyClient(header)}
+	request.cancellation.Parent = &c.cancellation
+	return request, isUrgent, refusal
 }
 
 // cancelRequest reads the body of a protocol.TypeCancel frame.

@@ -33,9 +33,7 @@ type outstandingRequests struct {
 
 // add waits for room. It returns false if the connection ends first.
 func (o *outstandingRequests) add(request *Request, isUrgent bool, observe admission.WaitObserver) bool {
-	hasRoom := func() bool {
-		return o.count < connectionRequestLimit && (o.pendingBytes < o.windowBytes || isUrgent && o.pendingBytes < urgentWindowBytes)
-	}
+	hasRoom := func() bool { return o.hasRoomLocked(isUrgent) }
 	o.mutex.Lock()
 	for !hasRoom() {
 		o.mutex.Unlock()
@@ -47,10 +45,32 @@ func (o *outstandingRequests) add(request *Request, isUrgent bool, observe admis
 		o.mutex.Lock()
 	}
 	defer o.mutex.Unlock()
+	o.insertLocked(request)
+	return true
+}
+
+// hasRoom reports whether a request that is not urgent may be inserted.
+func (o *outstandingRequests) hasRoom() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.hasRoomLocked(false)
+}
+
+func (o *outstandingRequests) hasRoomLocked(isUrgent bool) bool {
+	return o.count < connectionRequestLimit && (o.pendingBytes < o.windowBytes || isUrgent && o.pendingBytes < urgentWindowBytes)
+}
+
+// insert is add for a caller that has checked hasRoom.
+func (o *outstandingRequests) insert(request *Request) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.insertLocked(request)
+}
+
+func (o *outstandingRequests) insertLocked(request *Request) {
 	request.unansweredIndex = len(o.unanswered)
 	o.unanswered = append(o.unanswered, request)
 	o.count++
-	return true
 }
 
 func (o *outstandingRequests) waitUntil(timeout time.Duration, predicate func() bool) {

@@ -47,6 +47,15 @@ func (r *streamReader) peek(sizeBytes int) ([]byte, error) {
 	return r.unread[:sizeBytes], nil
 }
 
+// peekFrame is peek for up to burstBufferBytes. It returns false after an error, or if it needs a burst buffer and gets none.
+func (r *streamReader) peekFrame(sizeBytes int) (data []byte, isComplete bool) {
+	if sizeBytes > readBufferBytes && !r.borrowBurstBuffer() {
+		return nil, false
+	}
+	data, err := r.peek(sizeBytes)
+	return data, err == nil
+}
+
 func (r *streamReader) discard(sizeBytes int) error {
 	for len(r.unread) < sizeBytes {
 		sizeBytes -= len(r.unread)
@@ -79,8 +88,8 @@ func (r *streamReader) fill() error {
 	switch {
 	case len(r.unread) == 0:
 		r.returnBurstBuffer()
-	case wasFilled && r.burst == nil && r.burstBuffers != nil && r.burstBuffers.TryAcquire(1):
-		r.burst = buffer.Get(burstBufferBytes)
+	case wasFilled:
+		r.borrowBurstBuffer()
 	}
 	storage := r.own
 	if r.burst != nil {
@@ -93,6 +102,14 @@ func (r *streamReader) fill() error {
 		return nil
 	}
 	return err
+}
+
+// borrowBurstBuffer reports whether the next fill uses a burst buffer, provided that a byte is unread.
+func (r *streamReader) borrowBurstBuffer() bool {
+	if r.burst == nil && r.burstBuffers != nil && r.burstBuffers.TryAcquire(1) {
+		r.burst = buffer.Get(burstBufferBytes)
+	}
+	return r.burst != nil
 }
 
 // returnBurstBuffer drops the unread bytes.

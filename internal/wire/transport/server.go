@@ -59,6 +59,7 @@ type Server struct {
 	refusedConnectionCount atomic.Uint64
 	notices                noticePacer
 	burstBuffers           *semaphore.Weighted
+	poller                 platform.Poller
 	congestionStart        sync.Once
 	// closed ends the task that congestionStart has started.
 	closed platform.Signal
@@ -170,6 +171,7 @@ func (s *Server) Close() {
 		c.Close()
 	}
 	s.connRemoved.WaitUntil(s.runtime, &s.mutex, platform.NoTimeout, func() bool { return len(s.conns) == 0 })
+	s.poller.Close()
 }
 
 // EncodeJSON returns the body for a message of package protocol, which always encodes.

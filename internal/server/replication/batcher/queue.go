@@ -21,6 +21,8 @@ var ErrCanceled = errors.New("the write was canceled before it entered a batch")
 type Write struct {
 	batch.Item
 	Waiter Waiter
+	// Loop, unless nil, is where Waiter prefers to get its receipt.
+	Loop   *platform.EventLoop
 	Client admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time

@@ -1,6 +1,11 @@
 package batcher
 
-import "github.com/rivenmoor/chainstore/internal/base/platform"
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+)
 
 const (
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
@@ -11,25 +16,58 @@ const (
 // Receipts are the batches whose commit is recorded, and whose writes are not completed yet.
 type Receipts []pendingBatch
 
-// Send divides the writes among tasks, since each receipt costs a system call.
+// receipt is a committed write.
+type receipt struct {
+	waiter Waiter
+	entry  *record.Entry
+}
+
+// receiptGroup holds the receipts that one task sends.
+type receiptGroup struct {
+	// loop may be nil.
+	loop     *platform.EventLoop
+	receipts []receipt
+}
+
+func (g receiptGroup) send() {
+	for _, next := range g.receipts {
+		next.waiter.Complete(next.entry, nil)
+	}
+}
+
+// Send divides the writes among their event loops and new tasks, since each receipt costs a system call.
 func (r Receipts) Send(runtime platform.Runtime) {
-	for _, pending := range r {
-		for start := 0; start < len(pending.writes); start += receiptsPerTask {
-			completeGroup := func() {
-				for index := start; index < min(start+receiptsPerTask, len(pending.writes)); index++ {
-					pending.writes[index].Waiter.Complete(&pending.Entries[index], nil)
-				}
-			}
-			if len(pending.writes) <= inlineReceiptCount {
-				completeGroup()
-			} else {
+	groups, writeCount := r.groupByLoop()
+	for _, group := range groups {
+		switch {
+		case writeCount <= inlineReceiptCount:
+			group.send()
+		case group.loop != nil:
+			group.loop.Post(group.send)
+		default:
+			for receipts := range slices.Chunk(group.receipts, receiptsPerTask) {
 				runtime.Go(func() {
 					platform.GrowStack()
-					completeGroup()
+					receiptGroup{receipts: receipts}.send()
 				})
 			}
 		}
 	}
+}
+
+func (r Receipts) groupByLoop() (groups []receiptGroup, writeCount int) {
+	for _, pending := range r {
+		writeCount += len(pending.writes)
+		for index, write := range pending.writes {
+			groupIndex := slices.IndexFunc(groups, func(group receiptGroup) bool { return group.loop == write.Loop })
+			if groupIndex < 0 {
+				groupIndex = len(groups)
+				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, min(len(pending.writes), receiptsPerTask))})
+			}
+			groups[groupIndex].receipts = append(groups[groupIndex].receipts, receipt{write.Waiter, &pending.Entries[index]})
+		}
+	}
+	return groups, writeCount
 }
 
 func failWrites(writes []*Write, err error) {
