@@ -11,10 +11,10 @@ var _ = registerMutants([]mutant{
 		{"base/admission/pool.go", "if h[i].heldBytes != h[j].heldBytes {", "if false {"},
 	}},
 	{"admission", "One client takes a whole pool", testID{"internal/base/admission", "TestOneClientCannotTakeWholePool"}, []edit{
-		{"base/admission/pool.go", "p.heldBytes[client] <= freeBytes", "freeBytes >= 0"},
+		{"base/admission/pool.go", "min(p.config.LimitBytes/reserveDivisor, p.heldBytes[client])", "0"},
 	}},
 	{"admission", "Many clients take a whole pool", testID{"internal/base/admission", "TestUploadsOfManyClientsLeaveMemoryForAnother"}, []edit{
-		{"base/admission/pool.go", "p.heldBytes[client] <= freeBytes", "freeBytes >= 0 && p.heldBytes[client] < reserveBytes"},
+		{"base/admission/pool.go", "min(p.config.LimitBytes/reserveDivisor, p.heldBytes[client])", "min(p.heldBytes[client]/(p.config.LimitBytes/reserveDivisor), 1) * (p.config.LimitBytes / reserveDivisor)"},
 	}},
 	{"admission", "Downloads take the memory of uploads", testID{"internal/base/admission", "TestDownloadsLeaveMemoryForUploads"}, []edit{
 		{"base/admission/stream.go", "narrowDownloadFraction = 6.0 / 16", "narrowDownloadFraction = 1.0"},

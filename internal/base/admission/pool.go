@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -19,7 +20,7 @@ const (
 	// So N clients that keep their reservations leave about 1/N of the pool, or all of that part, to a new one.
 	reserveDivisor = 16
 	// Acquire charges the first 1/unattributedDivisor of a pool to no client, which saves an
-	// idle server two map updates per reservation.
+	// server that is not overloaded the lock and two map updates per reservation.
 	unattributedDivisor          = 8
 	unattributed        ClientID = math.MaxUint64
 )
@@ -64,8 +65,12 @@ type Pool struct {
 	config  PoolConfig
 	runtime platform.Runtime
 
-	mutex                   sync.Mutex
-	usedBytes, waitingBytes int
+	// Unattributed reservations change usedBytes without mutex. hasWaiters repeats len(order) > 0 for them.
+	usedBytes  atomic.Int64
+	hasWaiters atomic.Bool
+
+	mutex        sync.Mutex
+	waitingBytes int
 	// heldBytes has no zero values. queues and order hold the same non-empty queues.
 	heldBytes    map[ClientID]int
 	queues       map[ClientID]*clientQueue
@@ -112,10 +117,16 @@ func (r *Reservation) ShrinkTo(sizeBytes int) {
 	if sizeBytes >= r.sizeBytes {
 		return
 	}
+	freedBytes := r.sizeBytes - sizeBytes
+	r.sizeBytes = sizeBytes
+	// addWaiter sets hasWaiters before it looks for room, so one of the two sees the other.
+	r.pool.usedBytes.Add(-int64(freedBytes))
+	if r.client == unattributed && !r.pool.hasWaiters.Load() {
+		return
+	}
 	r.pool.mutex.Lock()
 	defer r.pool.mutex.Unlock()
-	r.pool.addHeldBytes(r.client, sizeBytes-r.sizeBytes)
-	r.sizeBytes = sizeBytes
+	r.pool.addHeldBytes(r.client, -freedBytes)
 	r.pool.grantWaiters()
 }
 
@@ -136,11 +147,35 @@ func (r *Reservation) IsContended() bool { return r.pool != nil && r.pool.Status
 func (p *Pool) TryAcquire(client ClientID, sizeBytes, ceilingBytes int) (Reservation, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.order) > 0 || p.usedBytes+sizeBytes > ceilingBytes || !p.hasRoom(client, sizeBytes) {
+	if len(p.order) > 0 || !p.takeBytes(client, sizeBytes, ceilingBytes) {
 		return Reservation{}, false
 	}
-	p.addHeldBytes(client, sizeBytes)
 	return Reservation{p, client, sizeBytes}, true
+}
+
+// AcquireNow is Acquire that returns false instead of waiting. Unlike that of TryAcquire, its result cannot be merged.
+func (p *Pool) AcquireNow(client ClientID, sizeBytes int) (Reservation, bool) {
+	if p.takeUnattributed(sizeBytes) {
+		return Reservation{p, unattributed, sizeBytes}, true
+	}
+	return p.TryAcquire(client, sizeBytes, math.MaxInt)
+}
+
+func (p *Pool) takeUnattributed(sizeBytes int) bool {
+	return !p.hasWaiters.Load() && p.addUsedBytes(sizeBytes, p.config.LimitBytes/unattributedDivisor)
+}
+
+// addUsedBytes returns false, and changes nothing, if the sum would exceed ceilingBytes.
+func (p *Pool) addUsedBytes(sizeBytes, ceilingBytes int) bool {
+	for {
+		usedBytes := p.usedBytes.Load()
+		if int(usedBytes)+sizeBytes > ceilingBytes {
+			return false
+		}
+		if p.usedBytes.CompareAndSwap(usedBytes, usedBytes+int64(sizeBytes)) {
+			return true
+		}
+	}
 }
 
 func (p *Pool) getHeldBytes(client ClientID) int {
@@ -158,13 +193,12 @@ func (p *Pool) ComputeCeiling(fraction float64) int {
 // canceled, and at once if the queue is full and caller's client already has a waiter.
 // observe may be nil.
 func (p *Pool) Acquire(caller Caller, sizeBytes int, observe WaitObserver) (Reservation, error) {
+	if sizeBytes == 0 || p.takeUnattributed(sizeBytes) {
+		return Reservation{p, unattributed, sizeBytes}, nil
+	}
 	reservation := Reservation{p, caller.ID, sizeBytes}
 	p.mutex.Lock()
-	if len(p.order) == 0 && p.usedBytes+sizeBytes <= p.config.LimitBytes/unattributedDivisor {
-		reservation.client = unattributed
-	}
-	if sizeBytes == 0 || len(p.order) == 0 && p.hasRoom(caller.ID, sizeBytes) {
-		p.addHeldBytes(reservation.client, sizeBytes)
+	if len(p.order) == 0 && p.takeBytes(caller.ID, sizeBytes, math.MaxInt) {
 		p.mutex.Unlock()
 		return reservation, nil
 	}
@@ -193,7 +227,7 @@ func (p *Pool) Refuse(sizeBytes int) error {
 func (p *Pool) Status() PoolStatus {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return PoolStatus{p.config.Name, p.config.LimitBytes, p.usedBytes, p.waitingBytes, p.refusalCount}
+	return PoolStatus{p.config.Name, p.config.LimitBytes, int(p.usedBytes.Load()), p.waitingBytes, p.refusalCount}
 }
 
 func (p *Pool) waitForGrant(caller Caller, w *waiter, observe WaitObserver) bool {
@@ -228,14 +262,17 @@ func (p *Pool) waitForGrant(caller Caller, w *waiter, observe WaitObserver) bool
 	}
 }
 
-func (p *Pool) hasRoom(client ClientID, sizeBytes int) bool {
-	reserveBytes := p.config.LimitBytes / reserveDivisor
-	freeBytes := p.config.LimitBytes - p.usedBytes - sizeBytes
-	return freeBytes >= reserveBytes || p.heldBytes[client] <= freeBytes
+// takeBytes charges sizeBytes to client, unless that would leave too little free or exceed ceilingBytes.
+func (p *Pool) takeBytes(client ClientID, sizeBytes, ceilingBytes int) bool {
+	minFreeBytes := min(p.config.LimitBytes/reserveDivisor, p.heldBytes[client])
+	isTaken := p.addUsedBytes(sizeBytes, min(p.config.LimitBytes-minFreeBytes, ceilingBytes))
+	if isTaken {
+		p.addHeldBytes(client, sizeBytes)
+	}
+	return isTaken
 }
 
 func (p *Pool) addHeldBytes(client ClientID, deltaBytes int) {
-	p.usedBytes += deltaBytes
 	if client == unattributed {
 		return
 	}
@@ -262,6 +299,7 @@ func (p *Pool) addWaiter(client ClientID, sizeBytes int) *waiter {
 	queue := &clientQueue{client: client, heldBytes: p.heldBytes[client], waiters: []*waiter{w}}
 	p.queues[client] = queue
 	heap.Push(&p.order, queue)
+	p.hasWaiters.Store(true)
 	p.grantWaiters()
 	return w
 }
@@ -279,17 +317,17 @@ func (p *Pool) removeWaiter(queue *clientQueue, w *waiter) {
 	}
 	heap.Remove(&p.order, queue.heapIndex)
 	delete(p.queues, queue.client)
+	p.hasWaiters.Store(len(p.order) > 0)
 }
 
 func (p *Pool) grantWaiters() {
 	for len(p.order) > 0 {
 		queue := p.order[0]
 		w := queue.waiters[0]
-		if !p.hasRoom(queue.client, w.sizeBytes) {
+		if !p.takeBytes(queue.client, w.sizeBytes, math.MaxInt) {
 			return
 		}
 		p.removeWaiter(queue, w)
-		p.addHeldBytes(queue.client, w.sizeBytes)
 		p.grantCount++
 		w.isGranted = true
 		w.signal.Notify()

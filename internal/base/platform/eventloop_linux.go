@@ -31,8 +31,10 @@ type EventLoop struct {
 	// busyTime is the time.Duration since the Poller's last sample.
 	busyTime atomic.Int64
 
-	mutex  sync.Mutex
-	posted []func()
+	// wakeMutex keeps wakeDescriptor open while another task writes to it. It precedes mutex.
+	wakeMutex sync.RWMutex
+	mutex     sync.Mutex
+	posted    []func()
 	// isSleeping means that the next Post must write to wakeDescriptor.
 	isSleeping, isStopped bool
 
@@ -60,7 +62,11 @@ func startEventLoop(poller *Poller) (*EventLoop, error) {
 	if err == nil {
 		err = gateFile.SetReadDeadline(time.Time{}) // Fails unless the runtime's poller has taken gate.
 	}
-	closeAll := func() { _, _, _ = gateFile.Close(), unix.Close(epoll), unix.Close(wakeDescriptor) } // None holds data.
+	closeAll := func() {
+		l.wakeMutex.Lock()
+		defer l.wakeMutex.Unlock()
+		_, _, _ = gateFile.Close(), unix.Close(epoll), unix.Close(wakeDescriptor) // None holds data.
+	}
 	if err != nil {
 		closeAll()
 		return nil, err
@@ -79,32 +85,35 @@ func (l *EventLoop) addDescriptor(descriptor int, events uint32) error {
 
 // Post has the loop run task, which must not block. Post itself never blocks.
 func (l *EventLoop) Post(task func()) {
-	l.mutex.Lock()
-	if l.isStopped {
-		l.mutex.Unlock()
+	if !l.update(func() { l.posted = append(l.posted, task) }) {
 		go task()
-		return
-	}
-	l.posted = append(l.posted, task)
-	l.wake()
-	l.mutex.Unlock()
-}
-
-// wake needs mutex, which keeps wakeDescriptor open.
-func (l *EventLoop) wake() {
-	if l.isSleeping {
-		l.isSleeping = false
-		// Each write is an edge, so nobody reads the counter, which cannot overflow.
-		increment := uint64(1)
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(l.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	}
 }
 
-func (l *EventLoop) stop() {
+func (l *EventLoop) stop() { l.update(func() { l.isStopped = true }) }
+
+// update calls change with mutex held and wakes the loop, unless that is stopped.
+func (l *EventLoop) update(change func()) (isRunning bool) {
+	l.wakeMutex.RLock()
+	defer l.wakeMutex.RUnlock()
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isStopped = true
-	l.wake()
+	isRunning = !l.isStopped
+	mustWake := isRunning && l.isSleeping
+	if isRunning {
+		change()
+		l.isSleeping = false
+	}
+	l.mutex.Unlock()
+	if mustWake {
+		l.wake()
+	}
+	return isRunning
+}
+
+// wake causes an event. Each write is an edge, so nobody reads the counter, which cannot overflow.
+func (l *EventLoop) wake() {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(l.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
 // runUntilIdle returns when the loop should wait in the runtime's poller, or has ended.
@@ -123,10 +132,7 @@ func (l *EventLoop) runUntilIdle() (isStopped bool) {
 		}
 		if !l.poller.mayBlock.Load() {
 			// The runtime polls its other sockets only once a task waits, so the loop does that even if it has work left.
-			l.prepareToSleep()
-			if eventCount == eventsPerRound || !l.isGateArmed {
-				l.armGate(true)
-			}
+			l.prepareToPark(eventCount == eventsPerRound)
 			return false
 		}
 		if l.isGateArmed {
@@ -135,12 +141,22 @@ func (l *EventLoop) runUntilIdle() (isStopped bool) {
 		if eventCount = l.pollEvents(); eventCount > 0 {
 			continue
 		}
-		l.prepareToSleep()
+		l.prepareToSleep(false)
 		if eventCount, _ = unix.EpollWait(l.epoll, l.events[:], blockingMilliseconds); eventCount <= 0 {
-			l.armGate(true)
+			l.prepareToPark(false)
 			return false
 		}
 	}
+}
+
+// prepareToPark precedes a wait in the runtime's poller. That sees only the events that occur while gate is armed,
+// since a change of gate reports none if its ready list has a stale entry.
+func (l *EventLoop) prepareToPark(hasPendingEvents bool) {
+	if !l.isGateArmed {
+		l.armGate(true)
+		hasPendingEvents = true
+	}
+	l.prepareToSleep(hasPendingEvents)
 }
 
 // pollEvents fills events without waiting.
@@ -178,17 +194,18 @@ func (l *EventLoop) runPosted() (isStopped bool) {
 	return isStopped
 }
 
-// prepareToSleep makes a posted task or a stop cause an event, also one that precedes the call.
-func (l *EventLoop) prepareToSleep() {
+// prepareToSleep makes a posted task or a stop cause an event, also one that precedes the call. With needsEvent, there is one at once.
+func (l *EventLoop) prepareToSleep(needsEvent bool) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isSleeping = true
-	if len(l.posted) > 0 || l.isStopped {
+	needsEvent = needsEvent || len(l.posted) > 0 || l.isStopped
+	l.isSleeping = !needsEvent
+	l.mutex.Unlock()
+	if needsEvent {
 		l.wake()
 	}
 }
 
-// armGate sets whether events wake the runtime's poller. Arming it also reports those that are pending.
+// armGate sets whether events wake the runtime's poller.
 func (l *EventLoop) armGate(isArmed bool) {
 	var event unix.EpollEvent
 	if isArmed {

@@ -13,12 +13,14 @@ import (
 // single one, the thread that read a batch also builds, forwards and writes it. So a server uses only
 // the processors that its load needs. See journal/run-to-completion.md.
 const (
-	// A server with less than minSpareCores unused takes maxCount processors, or overloadCount if it had those.
+	// A server with less than minSpareCores unused takes maxCount processors, and overloadCount beyond maxUtilization of those.
 	// After shrinkDelay it keeps enough for its peak and targetSpareCores. A batch needs several processors at once, so beyond
 	// the first core that minimum is per core, and each core in use adds a spare one. See journal/append-path.md.
 	minSpareCores    = 0.25
 	targetSpareCores = 0.4
 	shrinkDelay      = 500 * time.Millisecond
+	// maxUtilization of maxCount is less than the event loops alone may use of it.
+	maxUtilization = 0.6
 	// Below idleCores, one processor saves nothing. Such a server keeps all for the next burst,
 	// and is sampled less often, since each sample wakes it.
 	busySampleInterval = 50 * time.Millisecond
@@ -48,7 +50,7 @@ func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	s.peakCores = max(s.peakCores, cores)
 	s.peakAge += interval
 	switch isShort := cores+minSpareCores*max(cores, 1) > float64(s.count); {
-	case isShort && s.count >= s.maxCount:
+	case s.count >= s.maxCount && cores > maxUtilization*float64(s.count):
 		s.setCount(max(s.maxCount, s.overloadCount))
 	case isShort || cores < idleCores:
 		s.setCount(s.maxCount)

@@ -5,12 +5,20 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sys/cpu"
 
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // attemptHistorySize is the number of retries, and of writers, that a head remembers.
 const attemptHistorySize = 128 << 10
+
+const (
+	// Every append updates the acknowledgments, so they have many locks.
+	acknowledgmentShardCount = 64
+	// The margin of a quarter is 11 standard deviations of a shard's share of attemptHistorySize writers.
+	acknowledgmentShardSize = attemptHistorySize / acknowledgmentShardCount * 5 / 4
+)
 
 // attemptHistory recognizes delayed attempts, which the index cannot deduplicate. The
 // attempts that it compares name the same epoch, so one head process sees both. Only isFenced
@@ -58,10 +66,15 @@ func (h *attemptHistory) isRetried(w *Write) bool {
 // so a miss proves nothing about them. What a client states affects only the tokens with its own scopes.
 // It is safe for concurrent use.
 type acknowledgmentTable struct {
-	// seed hashes the scopes, so that an entry has a fixed size.
-	seed      maphash.Seed
+	// seed hashes the scopes, so that an entry has a fixed size, and keeps a client from choosing a shard.
+	seed   maphash.Seed
+	shards [acknowledgmentShardCount]acknowledgmentShard
+}
+
+type acknowledgmentShard struct {
 	mutex     sync.Mutex
 	sequences *simplelru.LRU[scopedWriter, *uint64]
+	_         cpu.CacheLinePad
 }
 
 type scopedWriter struct {
@@ -70,8 +83,15 @@ type scopedWriter struct {
 }
 
 func newAcknowledgmentTable() *acknowledgmentTable {
-	sequences, _ := simplelru.NewLRU[scopedWriter, *uint64](attemptHistorySize, nil) // The size is valid.
-	return &acknowledgmentTable{seed: maphash.MakeSeed(), sequences: sequences}
+	t := &acknowledgmentTable{seed: maphash.MakeSeed()}
+	for index := range t.shards {
+		t.shards[index].sequences, _ = simplelru.NewLRU[scopedWriter, *uint64](acknowledgmentShardSize, nil) // The size is valid.
+	}
+	return t
+}
+
+func (t *acknowledgmentTable) selectShard(writer scopedWriter) *acknowledgmentShard {
+	return &t.shards[maphash.Comparable(t.seed, writer)%acknowledgmentShardCount]
 }
 
 func (t *acknowledgmentTable) identifyWriter(w *Write) scopedWriter {
@@ -87,19 +107,21 @@ func (t *acknowledgmentTable) recordAcknowledgment(w *Write) {
 		return
 	}
 	writer := t.identifyWriter(w)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if sequence, isKnown := t.sequences.Get(writer); isKnown {
+	shard := t.selectShard(writer)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if sequence, isKnown := shard.sequences.Get(writer); isKnown {
 		*sequence = max(*sequence, w.Acknowledged)
 	} else {
-		t.sequences.Add(writer, new(w.Acknowledged))
+		shard.sequences.Add(writer, new(w.Acknowledged))
 	}
 }
 
 func (t *acknowledgmentTable) isAcknowledged(w *Write) bool {
 	writer := t.identifyWriter(w)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	sequence, isKnown := t.sequences.Peek(writer)
+	shard := t.selectShard(writer)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	sequence, isKnown := shard.sequences.Peek(writer)
 	return isKnown && w.Record.Request.Sequence <= *sequence
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"math"
 	"os"
 	"time"
 
@@ -78,7 +77,7 @@ func (c *serverConn) tryServeRequest(header Header, body []byte) (isServed bool)
 		return true
 	}
 	pool := request.selectPool(c.server.Admission.Requests, len(body))
-	if request.requestMemory, isServed = pool.TryAcquire(request.clientID, len(body)+requestOverheadBytes, math.MaxInt); !isServed {
+	if request.requestMemory, isServed = pool.AcquireNow(request.clientID, len(body)+requestOverheadBytes); !isServed {
 		return false
 	}
 	c.outstanding.insert(request)

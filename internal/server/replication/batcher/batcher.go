@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
@@ -67,12 +69,15 @@ type pendingBatch struct {
 
 // Batcher is safe for concurrent use.
 //
-// Invariant: every submitted write is completed once. Until then it is in a queue, in
+// Invariant: every submitted write is completed once. Until then it is in the inbox, in a queue, in
 // window or in unrecorded, unless the builder or a Receipts has just taken it.
 type Batcher struct {
 	config        Config
 	builderSignal platform.Signal
 	isDraining    atomic.Bool
+	_             cpu.CacheLinePad
+	inbox         inbox
+	_             cpu.CacheLinePad
 
 	mutex sync.Mutex
 	// changed is broadcast when writes are committed, canceled or failed.
@@ -188,6 +193,7 @@ func (b *Batcher) takeRecordedBatches(recordedWatermark uint64) (recorded Receip
 // FailWrites completes every pending write with an error, and ends Run. The log must be sealed.
 func (b *Batcher) FailWrites() {
 	b.mutex.Lock()
+	b.inbox.drain(true, b.queueWrite)
 	queued := slices.Concat(b.smallWrites.takeAll(), b.largeWrites.takeAll())
 	var abandoned []*Write
 	for _, pending := range slices.Concat(b.unrecorded, b.window) {

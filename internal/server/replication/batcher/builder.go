@@ -138,6 +138,8 @@ func (b *builder) planStep(now time.Time) builderStep {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writers.advance(now)
+	b.drainInbox()
+	defer b.awaitWrites()
 	step := b.planCommitRecord(now)
 	if b.smallWrites.countWrites()+b.largeWrites.countWrites() == 0 {
 		return step
@@ -163,6 +165,22 @@ func (b *builder) planStep(now time.Time) builderStep {
 		b.changed.Broadcast()
 	}
 	return step
+}
+
+// awaitWrites has Submit wake the builder for the first small write, which starts its timers, and for each
+// that can make isReady true. The caller holds mutex.
+func (b *builder) awaitWrites() {
+	queuedCount := b.smallWrites.countWrites()
+	dueCount := b.computeBatchShare()
+	if !b.isPipelineFull() {
+		dueCount = min(dueCount, b.writers.computeBatchThreshold())
+	}
+	if queuedCount == 0 {
+		dueCount = 1
+	}
+	if b.inbox.setThresholds(dueCount-queuedCount, targetBatchBytes-b.smallWrites.queuedBytes) {
+		b.builderSignal.Notify()
+	}
 }
 
 // planCommitRecord returns the step of a head without queued writes. A commit record follows

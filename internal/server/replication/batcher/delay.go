@@ -30,8 +30,12 @@ func (b *Batcher) isCommittingOnTime() bool {
 	return b.config.Runtime.Now().Sub(b.window[0].acceptedAt).Abs() < overdueMultiple*b.smallLatency
 }
 
+func (b *Batcher) computeBatchShare() int {
+	return max(minShareWrites, b.uncommittedWriteCount/shareDivisor)
+}
+
 func (b *Batcher) hasBatchShare(queue *writeQueue) bool {
-	return queue.countWrites() >= max(minShareWrites, b.uncommittedWriteCount/shareDivisor)
+	return queue.countWrites() >= b.computeBatchShare()
 }
 
 // computeBatchDelay returns how much longer the small writes wait for a fuller batch, or a value that is not positive.

@@ -105,6 +105,7 @@ func (b *Batcher) MeasureLoad() protocol.Load {
 	limit := b.findIngestLimit()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.drainInbox()
 	load := protocol.Load{IsStalled: b.isStalled(now) || limit != nil && *limit == 0}
 	if len(b.window) > 0 {
 		load.QueueDelay = max(0, now.Sub(b.window[0].acceptedAt))

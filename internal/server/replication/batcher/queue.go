@@ -32,6 +32,8 @@ type Write struct {
 	sequence uint64
 	// sizeBytes is the result of EstimateBytes.
 	sizeBytes int
+	// previous links the writes of the inbox.
+	previous *Write
 }
 
 // Waiter observes one write. Its methods must not block.
@@ -151,22 +153,27 @@ func (q *writeQueue) isSettledThrough(sequence uint64) bool {
 // Submit queues a write on the head of a writable epoch. For an append or a
 // reservation, Record.Name is the prefix.
 func (b *Batcher) Submit(write *Write) error {
-	isBuilderDue, err := b.queueWrite(write)
-	// Waking a task can take a system call, for which the other connections need not wait.
-	if isBuilderDue {
+	if b.config.Log.IsSealed() {
+		return ErrSealed
+	}
+	write.sizeBytes = write.EstimateBytes()
+	isLarge := write.isLarge()
+	isAdded, isBuilderDue := b.inbox.push(write)
+	if !isAdded {
+		return ErrSealed
+	}
+	if isBuilderDue || isLarge {
 		b.builderSignal.Notify()
 	}
-	return err
+	return nil
 }
 
-func (b *Batcher) queueWrite(write *Write) (isBuilderDue bool, err error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.config.Log.IsSealed() {
-		return false, ErrSealed
-	}
+func (w *Write) isLarge() bool { return len(w.Payload) > largeWriteBytes }
+
+// queueWrite takes a write from the inbox. The caller holds mutex.
+func (b *Batcher) queueWrite(write *Write) {
 	queue := &b.smallWrites
-	if len(write.Payload) > largeWriteBytes {
+	if write.isLarge() {
 		queue = &b.largeWrites
 	}
 	if len(write.Payload) <= admission.SmallBytes {
@@ -174,15 +181,17 @@ func (b *Batcher) queueWrite(write *Write) (isBuilderDue bool, err error) {
 	}
 	queue.push(write)
 	b.writers.addWriter(&write.Record.Request.Writer)
-	// The first write starts the builder's timers.
-	return queue.countWrites() == 1 || b.isReady(queue, false), nil
 }
+
+// drainInbox precedes every use of the queues. The caller holds mutex.
+func (b *Batcher) drainInbox() { b.inbox.drain(false, b.queueWrite) }
 
 // WaitForSubmitted waits until every write that was submitted before the call is
 // canceled, or its commit is recorded.
 func (b *Batcher) WaitForSubmitted() error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.drainInbox()
 	// A write gets its sequence only when it leaves the backlog.
 	lastSmall, lastLarge := b.smallWrites.backlog.lastSubmission, b.largeWrites.backlog.lastSubmission
 	b.changed.WaitUntil(b.config.Runtime, &b.mutex, platform.NoTimeout, func() bool {
