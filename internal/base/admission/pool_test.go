@@ -3,6 +3,8 @@ package admission
 import (
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -146,5 +148,30 @@ func TestPaceIsSlow(t *testing.T) {
 		if actual := pace.IsSlow(start.Add(testCase.elapsed), 1<<30+testCase.progressBytes, heldBytes, testCase.isContended); actual != testCase.expected {
 			t.Errorf("%+v: IsSlow = %t", testCase, actual)
 		}
+	}
+}
+
+// A lost wake-up shows as a refusal, since a waiter does not look for room again.
+func TestReservationsWithAndWithoutTheLockKeepTheLimitAndWakeEachWaiter(t *testing.T) {
+	const limitBytes = 1600
+	pool := NewPool(platform.System{}, PoolConfig{LimitBytes: limitBytes, StallTimeout: time.Minute, WaitTimeout: time.Minute})
+	var heldBytes atomic.Int64
+	var group sync.WaitGroup
+	for index, sizeBytes := range []int{10, 100, 100, limitBytes} {
+		group.Go(func() {
+			for range 20_000 {
+				reservation, err := pool.Acquire(Caller{ID: ClientID(index + 1)}, sizeBytes, nil)
+				if actual := heldBytes.Add(int64(sizeBytes)); err != nil || actual > limitBytes {
+					t.Errorf("error = %v with %d bytes held, expected none and at most %d", err, actual, limitBytes)
+					return
+				}
+				heldBytes.Add(-int64(sizeBytes))
+				reservation.Release()
+			}
+		})
+	}
+	group.Wait()
+	if actual := pool.Status().UsedBytes; actual != 0 {
+		t.Errorf("UsedBytes = %d, expected 0", actual)
 	}
 }

@@ -55,6 +55,10 @@ func startContentServer(t *testing.T) *contentServer {
 
 func (*contentServer) Screen(Header) (isUrgent bool, err error) { return false, nil }
 
+func (*contentServer) IsNonblocking(header Header) bool {
+	return header.Type == protocol.TypeWrite || header.Type == protocol.TypeRead
+}
+
 func (s *contentServer) Handle(request *Request) {
 	switch request.Type {
 	case protocol.TypeWrite:

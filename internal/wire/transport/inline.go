@@ -26,10 +26,10 @@ func (c *serverConn) isInline(header Header) bool {
 	return isInline && headerBytes+header.BodyBytes <= burstBufferBytes && session.IsNonblocking(header)
 }
 
-// joinEventLoop moves the connection to the server's poller, if the request is inline and no task writes. A connection between
+// joinEventLoop moves the connection to the server's poller, if the request is inline and no other task uses the stream. A connection between
 // servers never gets there, so no client delays it. Neither does one that the congestion controller knows by its old descriptor.
 func (c *serverConn) joinEventLoop(header Header) {
-	if c.polled.Load() != nil || c.socketClass != socketUnclassified || !c.isInline(header) {
+	if c.polled.Load() != nil || c.socketClass != socketUnclassified || !c.isInline(header) || !c.outstanding.hasOnlyOne() {
 		return
 	}
 	c.mutex.Lock()

@@ -49,6 +49,12 @@ func (o *outstandingRequests) add(request *Request, isUrgent bool, observe admis
 	return true
 }
 
+func (o *outstandingRequests) hasOnlyOne() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.count == 1
+}
+
 // hasRoom reports whether a request that is not urgent may be inserted.
 func (o *outstandingRequests) hasRoom() bool {
 	o.mutex.Lock()
