@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/json"
-	"math"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -58,7 +57,7 @@ func (r *Request) ReserveResponse(sizeBytes int) (err error) {
 // TryReserveResponse is ReserveResponse that does not wait. After false, ReserveResponse may follow.
 func (r *Request) TryReserveResponse(sizeBytes int) (isReserved bool) {
 	r.ExpectResponse(sizeBytes)
-	r.responseMemory, isReserved = r.selectPool(r.conn.server.Admission.Responses, sizeBytes).TryAcquire(r.clientID, sizeBytes, math.MaxInt)
+	r.responseMemory, isReserved = r.selectPool(r.conn.server.Admission.Responses, sizeBytes).AcquireNow(r.clientID, sizeBytes)
 	return isReserved
 }
 
