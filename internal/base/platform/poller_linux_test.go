@@ -188,7 +188,7 @@ func TestServeInlineReturnsTheSocketToItsTask(t *testing.T) {
 	}{
 		"deadline": {time.Second, func(polledPair) {}, 0, os.ErrDeadlineExceeded},
 		"close":    {time.Hour, func(p polledPair) { _ = p.server.Close() }, 0, net.ErrClosed},
-		"one event for the last bytes and the end": {time.Hour, func(p polledPair) {
+		"one event for the last bytes and the end": {pollerTestTimeout / 3, func(p polledPair) {
 			_, _ = p.client.WriteBuffers([][]byte{{1, 2, 3}}), p.client.Close()
 		}, 3, io.EOF},
 	} {
