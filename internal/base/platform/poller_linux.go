@@ -89,7 +89,7 @@ func (p *Poller) Adopt(conn Conn) *PolledSocket {
 		socket.closeDescriptor()
 		return nil
 	}
-	_ = original.Conn.Close() // The socket stays open through its other descriptor.
+	_ = original.Close() // The socket stays open through its other descriptor.
 	original.Conn, original.raw = socket, rawPolledSocket{socket}
 	return socket
 }
