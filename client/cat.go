@@ -125,7 +125,7 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat fails with ErrDataLost. With Follow, a Stream's next frame does not wait for other writers.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
-// an object's name, or if b6cd9d4 or an earlier release stored that object's blobs under it.
+// an object's name, or if v0.2 or an earlier release stored that object's blobs under it.
 //
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.

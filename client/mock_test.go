@@ -80,7 +80,7 @@ type mockChain struct {
 	isForgetful bool
 	// incompleteCount is the number of members that lack bytes.
 	incompleteCount int
-	// ignoresAwaitedEpoch is true for servers of release 2f5e6884.
+	// ignoresAwaitedEpoch is true for servers of v0.5.
 	ignoresAwaitedEpoch bool
 }
 

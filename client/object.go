@@ -31,7 +31,7 @@ type Object struct {
 	// have the same one: compare with MatchObject.
 	Checksum Checksum `json:"checksum"`
 	// SHA256 is what the uploader computed for the whole content. It is zero for an
-	// object that b6cd9d4 or an earlier release stored.
+	// object that v0.2 or an earlier release stored.
 	SHA256 SHA256 `json:"sha256,omitzero"`
 	// Time is when the upload ended, by the uploader's clock.
 	Time time.Time `json:"time,omitzero"`

@@ -119,7 +119,7 @@ func (c *Client) fillRanges(ctx context.Context, reads []rangeRead) error {
 		if len(group) == 1 || !errors.Is(err, ErrInvalidArgument) {
 			return err
 		}
-		// A server of 2f5e6884 refuses protocol.ReadRanges. Any other cause recurs for a single range.
+		// A server of v0.5 refuses protocol.ReadRanges. Any other cause recurs for a single range.
 		return runParallel(ctx, c.runtime, len(group), maxReadDepth, func(ctx context.Context, index int) error { return c.fillGroup(ctx, group[index:index+1]) })
 	})
 }

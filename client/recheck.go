@@ -222,7 +222,7 @@ func (r *ObjectReader) isFromManifestWriter(ctx context.Context, blob protocol.R
 	return isSame, err
 }
 
-// EndsVersion1Object reports whether blob is the last one of an object of b6cd9d4, and was appended by
+// EndsVersion1Object reports whether blob is the last one of an object of v0.2, and was appended by
 // that object's writer. A server asks before it compares a short blob for a token that may not read.
 func (c *Client) EndsVersion1Object(ctx context.Context, blob Receipt) (bool, error) {
 	stored := protocol.Receipt{File: blob.File, Offset: uint64(blob.Offset), Length: uint64(blob.Length)}

@@ -3,6 +3,11 @@
 **Problem.** A release was inferred from absent fields, each by its own check or fallback: about 20 places, and six open bugs that needed a program
 from before 2f5e6884. Without TLS or a token a connection had no hello, so no new frame type could be used safely. A log's format was inferred from `log_disks`.
 
+## Names
+
+The manual, the code's comments and the error messages had named releases by commit, which shows no order. They now use versions, and
+[the changelog](../CHANGELOG.md) has the one table of their commits. The journal keeps the commits, since its measurements name them.
+
 ## Protocol version
 
 | Option | Result |

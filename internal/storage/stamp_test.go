@@ -163,7 +163,7 @@ func TestOnlyACopyOfTheFilesIsScanned(t *testing.T) {
 	}
 }
 
-// unstampedCatalog stores only the rows that releases up to 2f5e6884 had.
+// unstampedCatalog stores only the rows that releases up to v0.5 had.
 type unstampedCatalog struct{ catalog.Catalog }
 
 func (c unstampedCatalog) Insert(rows iter.Seq2[[]byte, []byte]) error {

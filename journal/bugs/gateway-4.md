@@ -10,5 +10,5 @@
     flag of `CompareRequest` makes the head apply its rule against guessing. This also covers manifests that are already stored.
 - **Tests.** `TestOpenCluster/HeadWithRanges` in test/s3; `TestGatewayHasOnlyThePermissionsOfItsCaller` and `TestHeadRefusesInvalidManifests` in test/security.
   The script exits with 0.
-- **Cost.** Restoring a larger object over HTTP or S3 needs an `admin` token, as docs/guarantees.md states. An older head refuses the flag, so during a rolling
+- **Cost.** Restoring a larger object over HTTP or S3 needs an `admin` token, as docs/runbook.md states. An older head refuses the flag, so during a rolling
   upgrade an `append` token gets 503 from an upgraded gateway when it repeats an object that has version 1 blobs or lost ones.

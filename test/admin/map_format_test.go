@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
-// A server of 2f5e6884 that gets the change ignores the new field, and refuses only that minimum_format.
+// A server of v0.5 that gets the change ignores the new field, and refuses only that minimum_format.
 func TestChangeWithANewFieldStatesItsFormat(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{HasUnfinishedUpgrade: true})

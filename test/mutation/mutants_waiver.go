@@ -13,7 +13,7 @@ var _ = registerMutants([]mutant{
 	{"R8", "The lost end of a log is unwritten", waiverLookupTest, []edit{
 		{"server/lookup/gaps.go", "if end.Epoch >= request.FromEpoch {", "if false {"},
 	}},
-	{"R8", "A peer of 2f5e6884 proves a waived range unwritten", waiverLookupTest, []edit{
+	{"R8", "A peer of v0.5 proves a waived range unwritten", waiverLookupTest, []edit{
 		{"server/lookup/finder.go", "addWaivedGaps(&response, unreported)", "addWaivedGaps(&response, unreported[:0])"},
 	}},
 	{"R8", "An object whose index is lost is absent", nameScript("TestObjectThatIsLostWithItsIndexIsNeverAbsent"), []edit{

@@ -166,7 +166,7 @@ func TestLegacyBatchesBeyondTheLargestBatchStayReadable(t *testing.T) {
 	})
 }
 
-// Releases up to 785233b sent a receipt before any header stated its commit.
+// Releases up to v0.4 sent a receipt before any header stated its commit.
 func TestFinalSealExtendsAcrossAmbiguousBatchesWithoutACommitRecord(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -19,8 +19,8 @@ func renameKey(body []byte, key string) {
 	}
 }
 
-// imitateRelease makes the connections from and to m negotiate no version, as with 2f5e6884.
-// Unless isSupported, its status is that of 785233b.
+// imitateRelease makes the connections from and to m negotiate no version, as with v0.5.
+// Unless isSupported, its status is that of v0.4.
 func (s *script) imitateRelease(m *machine, isSupported bool) {
 	for _, sender := range s.machines {
 		sender.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {

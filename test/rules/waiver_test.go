@@ -42,7 +42,7 @@ func (s *script) waiveLosses() {
 	}
 }
 
-// waiveAsEarlierRelease gives every declared range the waiver of 2f5e6884.
+// waiveAsEarlierRelease gives every declared range the waiver of v0.5.
 func (s *script) waiveAsEarlierRelease() {
 	s.changeMap(func(next *cluster.Map) {
 		for index := range next.Chains[0].LostRanges {

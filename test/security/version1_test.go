@@ -19,7 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// appendAsManifestWriter uses the writer ID of writeManifest, as b6cd9d4 did.
+// appendAsManifestWriter uses the writer ID of writeManifest, as v0.2 did.
 func appendAsManifestWriter(t *testing.T, c *deploymenttest.Cluster, writer caller, name string, sequence uint64, data []byte) manifest.BlobPointer {
 	head, epoch := connectToHead(t, c, writer, 0)
 	write := protocol.WriteRequest{Epoch: epoch, Record: record.Record{

@@ -65,7 +65,7 @@ func ComputeSlot(value []byte) uint32 { return uint32(checksum.Compute(value) % 
 type LostRange struct {
 	Epoch uint64         `json:"epoch"`
 	Range rangeset.Range `json:"range"`
-	// WaiveProof is the waiver of the releases up to 2f5e6884. It only gives later writes precedence, like an ended Waiver.
+	// WaiveProof is the waiver of the releases up to v0.5. It only gives later writes precedence, like an ended Waiver.
 	WaiveProof bool `json:"waive_proof,omitempty"`
 }
 

@@ -64,7 +64,7 @@ type Configuration struct {
 	Parent EpochID `json:"parent"`
 	// Members are in chain order. Repairing members come last.
 	Members []Member `json:"members"`
-	// LogDiskIDs holds, by member name, the disks that may get this epoch's log. Epochs of releases up to 785233b have none.
+	// LogDiskIDs holds, by member name, the disks that may get this epoch's log. Epochs of releases up to v0.4 have none.
 	LogDiskIDs map[string][]string `json:"log_disks,omitempty"`
 	// StatedLogFormat may be zero. Use LogFormat.
 	StatedLogFormat LogFormat `json:"log_format,omitempty"`

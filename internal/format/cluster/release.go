@@ -3,8 +3,8 @@ package cluster
 import "fmt"
 
 // OldestSupportedRelease is the oldest release whose servers and commands work together with this one.
-// Data of every release stays readable.
-const OldestSupportedRelease = "2f5e6884"
+// Data of every release stays readable. CHANGELOG.md has the commit of each release.
+const OldestSupportedRelease = "v0.5"
 
 // OldestSupportedFormat is the newest format of the map that OldestSupportedRelease reads.
 const OldestSupportedFormat = HandoverFormat
@@ -42,7 +42,7 @@ func NewUnsupportedReleaseError(name string) error {
 type LogFormat int
 
 const (
-	// ImitableLog is the format up to release 785233b. A payload may be a valid batch for its position.
+	// ImitableLog is the format up to v0.4. A payload may be a valid batch for its position.
 	ImitableLog LogFormat = 1
 	// UnambiguousLog has no such payload.
 	UnambiguousLog LogFormat = 2

@@ -54,7 +54,7 @@ type Waiver struct {
 const waiverRestatementInterval = 32
 
 // Waivers returns the chain's waivers in log order, ended ones included. None is ever removed, so those of the latest
-// projection that has any count. An epoch that 2f5e6884 proposes therefore keeps them. The caller must not modify the slice.
+// projection that has any count. An epoch that v0.5 proposes therefore keeps them. The caller must not modify the slice.
 func (h *History) Waivers() []Waiver {
 	if h.waiverStatement == nil {
 		return nil

@@ -29,7 +29,7 @@ const (
 	checksumKey        = ":checksum"
 	// partSizeKey is set if all parts of a multipart upload have that size, except for a smaller last one.
 	partSizeKey = ":part-size"
-	// uploadIDKey holds the UploadId of the multipart upload that created the object. 785233b does not write it.
+	// uploadIDKey holds the UploadId of the multipart upload that created the object. v0.4 does not write it.
 	uploadIDKey = ":upload-id"
 	// shortUploadIDKey holds the first shortUploadIDBytes of the UploadId if uploadIDKey does not fit. The pair takes the
 	// 12 bytes by which parseMetadata overestimates a checksum and a part size. Another encoding needs another key.

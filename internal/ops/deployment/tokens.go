@@ -96,7 +96,7 @@ func (d Directory) ListTokens() ([]security.Claims, error) {
 	var tokens []security.Claims
 	for index, line := range bytes.Split(content, []byte("\n")) {
 		// Claims contain no nested object, so the last record of a line starts at its last `{"id":`.
-		// Release 785233b continued a torn line, and a power loss can leave zeros.
+		// v0.4 continued a torn line, and a power loss can leave zeros.
 		line = bytes.Trim(line[max(bytes.LastIndex(line, []byte(`{"id":`)), 0):], "\x00")
 		var claims security.Claims
 		switch err := json.NewDecoder(bytes.NewReader(line)).Decode(&claims); {

@@ -139,7 +139,7 @@ func TestWaiverCoversOnlyTheUnknownNamesOfItsLoss(t *testing.T) {
 	packWaiver := cluster.Waiver{UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: 1, Range: lostRange, Digest: digest}}
 	endWaiver := cluster.Waiver{UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: 1, Range: rangeset.Range{Start: logBytes, End: cluster.UnknownEnd}}}
 	down := fakeServer{isDown: true}
-	// A server of 2f5e6884 reports no gap for a range that the map waives, like a complete one.
+	// A server of v0.5 reports no gap for a range that the map waives, like a complete one.
 	earlierRelease := fakeServer{}
 	for _, testCase := range []struct {
 		name        string

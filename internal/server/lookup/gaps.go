@@ -45,7 +45,7 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 	return gaps, waived
 }
 
-// listLostEnds includes those of the cluster map, because a proposer of 2f5e6884 does not put them into the projection.
+// listLostEnds includes those of the cluster map, because a proposer of v0.5 does not put them into the projection.
 func (f *Finder) listLostEnds(history *cluster.History) []cluster.Waiver {
 	var seals []cluster.Seal
 	chain := f.findChain()
@@ -113,7 +113,7 @@ func (f *Finder) checkWaiversEnded(history *cluster.History, entries []record.En
 	return nil
 }
 
-// listUnreportedGaps returns the part of localGaps that a peer with an older map, or of 2f5e6884, has too and does not report.
+// listUnreportedGaps returns the part of localGaps that a peer with an older map, or of v0.5, has too and does not report.
 func (f *Finder) listUnreportedGaps(history *cluster.History, localGaps []protocol.LogRanges) (unreported []protocol.LogRanges) {
 	for _, gap := range localGaps {
 		lostEnd := rangeset.Range{Start: history.FindSeal(gap.Epoch).Bytes, End: cluster.UnknownEnd}

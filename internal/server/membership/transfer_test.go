@@ -10,7 +10,7 @@ import (
 
 func TestTailIsRemovedOnlyIfItsLinkAloneIsBusyAndDelaysCommits(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		// The middle member has a partial batch in one of middlePeriod steps. Zero is a server of 2f5e6884.
+		// The middle member has a partial batch in one of middlePeriod steps. Zero is a server of v0.5.
 		middlePeriod    int
 		stall           time.Duration
 		expectedMembers []string

@@ -69,7 +69,7 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 		e.segment.PackEnd = decoder.ReadVarint()
 	}
 	readRange := func() rangeset.Range { return rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()} }
-	// Releases up to 2f5e6884 listed the lost blocks of a pack.
+	// Releases up to v0.5 listed the lost blocks of a pack.
 	if hasBlockList {
 		for rangeCount := decoder.ReadVarint(); rangeCount > 0 && decoder.Err() == nil; rangeCount-- {
 			readRange()

@@ -68,7 +68,7 @@ type summaryRecovery struct {
 	// listedRuns has what the remains of the summary say about a position, and validRows the rows in valid blocks and substitutes.
 	listedRuns map[uint64][]index.Run
 	validRows  map[uint64][][]byte
-	// hasAllRows is true if validRows fill the whole summary. The substitutes of 2f5e6884 omit the rows of request IDs.
+	// hasAllRows is true if validRows fill the whole summary. The substitutes of v0.5 omit the rows of request IDs.
 	hasAllRows bool
 	// tableRuns has the positions of the index of each run that the remains of the batch table name.
 	tableRuns map[uint64]rangeset.Range

@@ -5,7 +5,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-// ConfirmRequest is an epoch, and optionally the sender's commit watermark (8 bytes). Release 2f5e6884 refuses
+// ConfirmRequest is an epoch, and optionally the sender's commit watermark (8 bytes). v0.5 refuses
 // the latter, so only an epoch with persist marks has it.
 type ConfirmRequest struct {
 	Epoch        cluster.EpochID

@@ -16,7 +16,7 @@ type TopologyRequest struct {
 	// KnownEpoch is the client's latest epoch of the server's chain, or zero.
 	KnownEpoch uint64 `json:"known_epoch,omitempty"`
 	// AwaitedEpoch, unless zero, lets the server hold the request until it has that epoch, for at most EpochHoldTime.
-	// It answers at once if it has a newer map. Servers of release 2f5e6884 ignore the field.
+	// It answers at once if it has a newer map. Servers of v0.5 ignore the field.
 	AwaitedEpoch uint64 `json:"awaited_epoch,omitempty"`
 }
 

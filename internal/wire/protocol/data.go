@@ -44,7 +44,7 @@ type WriteRequest struct {
 	// unless this chain already has the key's blob or a forward for Hop.
 	IsForward bool
 	// StartMilliseconds, unless zero, is the Unix time at which the client's call began. A head serves each client's oldest
-	// write first. 2f5e6884 refuses it.
+	// write first. v0.5 refuses it.
 	StartMilliseconds uint64
 	record.Record
 }
@@ -166,7 +166,7 @@ const (
 	// Length are ignored.
 	ReadManifest
 	// ReadRanges returns the concatenation of Ranges of the file Name. Length is their sum, of at
-	// most MaxBlobBytes, and Offset is zero. 2f5e6884 refuses it.
+	// most MaxBlobBytes, and Offset is zero. v0.5 refuses it.
 	ReadRanges
 )
 

@@ -37,7 +37,7 @@ type LossStatus struct {
 	IsSettled bool `json:"is_settled,omitempty"`
 	// IsWaived is true if the server applies a waiver to the range.
 	IsWaived bool `json:"is_waived,omitempty"`
-	// WasWaived is true if the range overlaps any waiver, also one that has ended or is from 2f5e6884.
+	// WasWaived is true if the range overlaps any waiver, also one that has ended or is from v0.5.
 	WasWaived bool `json:"was_waived,omitempty"`
 }
 

@@ -16,7 +16,7 @@ const (
 type PackListRequest struct {
 	Log    cluster.EpochID `json:"log"`
 	Ranges rangeset.Set    `json:"ranges"`
-	// ListsSegments asks for Segments instead of Packs. Release 2f5e6884 ignores it.
+	// ListsSegments asks for Segments instead of Packs. v0.5 ignores it.
 	ListsSegments bool `json:"lists_segments,omitempty"`
 }
 

@@ -54,7 +54,7 @@ type Heartbeat struct {
 	// IsFetching is true while the source of a fill is sending.
 	IsReceiving bool `json:"is_receiving,omitempty"`
 	IsFetching  bool `json:"is_fetching,omitempty"`
-	// HasPartialBatch is true if a part of a batch has recently arrived, and the rest has not. It is nil from 2f5e6884.
+	// HasPartialBatch is true if a part of a batch has recently arrived, and the rest has not. It is nil from v0.5.
 	HasPartialBatch *bool `json:"has_partial_batch,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
@@ -86,7 +86,7 @@ type Heartbeat struct {
 	IngestLimit *uint64 `json:"ingest_limit,omitempty"`
 	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
-	// CountsFailedDisks is the negation of HasAllDisks. Only 2f5e6884 reads it, and ignores MissingBytes unless either is true.
+	// CountsFailedDisks is the negation of HasAllDisks. Only v0.5 reads it, and ignores MissingBytes unless either is true.
 	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 }
 

@@ -14,7 +14,7 @@ const (
 	StreamChain StreamKind = 0
 	// StreamDirect carries one member's own durable offsets to the tail, and watermarks back.
 	StreamDirect StreamKind = 2
-	// StreamLane carries pieces of batches beside a StreamChain. Release 2f5e6884 asks for kind 3 instead,
+	// StreamLane carries pieces of batches beside a StreamChain. v0.5 asks for kind 3 instead,
 	// and sends whole batches on the StreamChain when that is refused.
 	StreamLane StreamKind = 4
 )

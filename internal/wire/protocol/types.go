@@ -87,7 +87,7 @@ const (
 	TypeDurable   Type = 71 // log offset, downstream
 	TypeWatermark Type = 72 // log offset, upstream
 
-	// Types 73 and 74 were those of the stripe streams of release 2f5e6884.
+	// Types 73 and 74 were those of the stripe streams of v0.5.
 
 	TypePiece Type = 75 // PiecePosition and bytes of that batch, on a lane
 )

@@ -7,7 +7,7 @@ import "github.com/rivenmoor/chainstore/internal/format/cluster"
 type Version int
 
 const (
-	// OldestVersion is that of release 2f5e6884, whose hello states none. A connection without a hello has it too.
+	// OldestVersion is that of v0.5, whose hello states none. A connection without a hello has it too.
 	OldestVersion Version = 1
 	// NegotiationVersion added the negotiation, and a hello on every connection.
 	NegotiationVersion Version = 2

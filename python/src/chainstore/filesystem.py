@@ -136,7 +136,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
             entries = [await self._info(name)] if await self._isfile(name) else []
         else:
             entries, depth = list(level), 1
-            # Servers of 2f5e6884 return directories in a recursive listing too.
+            # Servers of v0.5 return directories in a recursive listing too.
             while depth != maxdepth and (directories := [entry["name"] for entry in level if entry["type"] == "directory"]):
                 level = [entry for listing in await map_concurrently(self._list_directory, directories, self.batch_size) for entry in listing]
                 entries += level

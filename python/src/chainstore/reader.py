@@ -26,7 +26,7 @@ class ObjectInfo:
     name: str
     size: int | None
     sha256: str | None
-    """It is None also for an object that b6cd9d4 or an earlier release stored."""
+    """It is None also for an object that v0.2 or an earlier release stored."""
     time: datetime.datetime | None
     """When the upload ended, by the uploader's clock."""
 

@@ -27,7 +27,7 @@ func (x *index) checkFrames(verdict *Verdict) {
 		isComplete := max(writer.FirstFrame, writer.AcknowledgedCount) == len(writer.Blobs)
 		verdict.require(writer.Outcome != history.OK || isComplete, "%v succeeded without its last acknowledgment", writer)
 		for _, readBack := range x.listSuccessful(history.ReadBack) {
-			// The read-back of release 2f5e6884 has no name, and reads no frames.
+			// The read-back of v0.5 has no name, and reads no frames.
 			reads := readsByPrefix[writer.Name]
 			isRead := len(reads) > 0 && !reads[len(reads)-1].Start.Before(readBack.Start)
 			verdict.require(isRead || readBack.Name == "" || countAcknowledged(operations{writer}) == 0, "the read-back lacks the prefix of %v", writer)

@@ -29,7 +29,7 @@ type Target struct {
 // BlobRoot returns the prefix above all appends and reservations.
 func (t Target) BlobRoot() string { return t.Namespace + "/blobs" }
 
-// FrameRoot returns the prefix above all streams, which the clients of release 2f5e6884 cannot read.
+// FrameRoot returns the prefix above all streams, which the clients of v0.5 cannot read.
 func (t Target) FrameRoot() string { return t.Namespace + "/frames" }
 
 // ObjectRoot returns the directory above all objects, with its trailing slash.

@@ -50,7 +50,7 @@ type lane struct {
 }
 
 // OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
-// A successor of release 2f5e6884 refuses them.
+// A successor of v0.5 refuses them.
 func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
 	opened := &Lanes{runtime: d.Runtime, chain: chain.Conn, roundTrip: chain.roundTrip}
 	for index := 0; index < shortLinkLaneCount || opened.isLong() && index < longLinkLaneCount; index++ {
