@@ -2,7 +2,7 @@
 
 ## Problem
 
-Keyed appends and `put` cannot move to another chain, so they waited 5 s and more for a silent member. The brief's pause of 2 s must still cause no epoch change.
+Keyed appends and `put` cannot move to another chain, so they waited 5 s and more for a silent member. A pause of 2 s must still cause no epoch change.
 
 ## Design
 

@@ -311,7 +311,7 @@ author who wrote none of the product. What is new:
   That took 1 to 4 attempts in the runs on b6cd9d4 below.
 - `cat` is checked against real-time order across writers, which includes sequential `append` commands.
 - A second copy of a key is excused by the injected faults alone. The product's projections and log messages play no part.
-- Unit tests give each verdict hand-made invalid histories. They replace the falsified answers of earlier rounds.
+- Unit tests give each verdict constructed invalid histories. They replace the falsified answers of earlier rounds.
 
 ### It fails on b6cd9d4
 
@@ -427,7 +427,7 @@ changed tests is in [bugs.md](bugs.md#tests-that-changed-with-log-reuse-and-hand
 | One put with `If-None-Match: *` succeeds | `objects`, over HTTP and S3 |
 | Reused log space and bundles lose nothing | `P1` and `P2`, with crashes in those states |
 
-Each new assertion rejects a hand-made history. A build whose new owner asks no earlier one failed `P3`, `retries` and `handover` after one handover.
+Each new assertion rejects a constructed history. A build whose new owner asks no earlier one failed `P3`, `retries` and `handover` after one handover.
 
 ### Separate machines
 

@@ -6,7 +6,7 @@ At commit c223944 it killed all 132 mutants, in 117 s on 6 cores, at c676ba5 all
 
 ## In CI
 
-Run by hand, the mutants decayed unnoticed. Within one round of fixes two no longer applied or compiled, and three survived because the
+Run outside CI, the mutants decayed unnoticed. Within one round of fixes two no longer applied or compiled, and three survived because the
 merge of damaged copies had become a second defense. So CI runs them, and first checks that all compile (22 s under load). Each named test
 runs once without a mutant instead of once per mutant. 190 mutants took 18 CPU-minutes, or 3 min 39 s with 6 jobs on a loaded machine.
 

@@ -118,7 +118,7 @@ the scopes and versions of waivers, the reservations of `sync`, fsspec's streams
 So the files of scope-1, scope-3, waiver-3, migrate-5, partial-2, quorum-6, reply-5, runbook-8 and upgrade-12 name tests that no longer exist.
 
 Each fixed bug that lost data, answered wrongly or leaked has a file in [bugs/](bugs/) and a test. K8, K17, K19 and upload-7 are limits in the manual, and only K8 keeps its script.
-The test of [catalog-2](bugs/catalog-2.md) cannot fail without its fix until Pebble has a newer format. The reviewer ran 51 mutants, 7 of them new, which undo a fix, had been edited, or name a restored test. All were killed.
+The test of [catalog-2](bugs/catalog-2.md) cannot fail without its fix until Pebble has a newer format. The reviewing model ran 51 mutants, 7 of them new, which undo a fix, had been edited, or name a restored test. All were killed.
 With the images of devices, 1,660 new seeds of the simulation passed, as did 3,000 of each test of combined faults.
 
 ## After 8e288490

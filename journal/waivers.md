@@ -37,7 +37,7 @@ knows when to set `has_unidentified_loss`. The lost end of a log is the same str
 
 ## Wrong guesses
 
-- The lead about request IDs seemed to need new code for readable runs. Those already had their rows; only [lost runs](bugs/pinned-substitute.md) lacked them.
+- The suspected bug with request IDs seemed to need new code for readable runs. Those already had their rows; only [lost runs](bugs/pinned-substitute.md) lacked them.
 - A pack with a lost summary and a lost run was always partial after a rebuild, although its substitutes had every row. The old waiver had hidden that. With digests it would have needed
   another waiver for no loss, so complete substitutes now make it complete.
 - The first version still dropped the rows of a pack whose file was gone on every server, so its waiver made names absent that the catalogs had just known. Such a pack now gets an empty
