@@ -92,7 +92,7 @@ run_python() {
 run_case 8m run_bench --stream --profile 8m
 run_case 8m-unordered run_bench --profile 8m --in-flight 32 --verify-every 20
 run_case 4k run_bench --stream --profile 4k
-run_case follower run_bench --stream --profile 1m --rate 500 --duration 5s --followers 1
+run_case follower run_bench --stream --profile 1m --rate 500 --duration 20s --followers 1
 run_case commands measure_commands
 run_case spool measure_spool
 run_case resume measure_resume

@@ -51,6 +51,8 @@ Parts go from memory to the spool, and are read back to be sent. Keeping them in
 
 ## Speed
 
+[A later count](large-blobs.md) corrects this roofline, which took virtual cores for whole ones.
+
 The roofline uses the prototype's costs on an idle core, in ns per byte: AES-GCM 0.18 on each side, a TCP hop 0.28, an uncached copy 0.16, an append to tmpfs 0.49, and CRC-64 0.016.
 
 | Resource | ns per byte | Limit |
