@@ -5,6 +5,7 @@ package streamwriter
 import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"github.com/rivenmoor/chainstore/internal/client/spool"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -69,7 +70,7 @@ type layout struct {
 }
 
 func selectLayout(windowBytes int) layout {
-	partBytes := min(windowBytes/minWindowParts, record.MaxBlobBytes)
+	partBytes := min(windowBytes/minWindowParts, xenv.Int("PART", 8192)<<10)
 	packedPartBytes := min(partBytes, maxPackedPartBytes)
 	return layout{partBytes, packedPartBytes, packedPartBytes / minPackedFrames}
 }

@@ -1,6 +1,7 @@
 package logwriter
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -50,6 +51,9 @@ func (w *Writer) writeAndSync(o *openSegment, batches []*batch.Batch) (err error
 	for position, b := range batches {
 		buffers[position], storage[position] = b.Bytes, b.Storage
 	}
+	if xNoWrite {
+		buffers, storage = [][]byte{buffers[0][:4096]}, storage[:1]
+	}
 	if slices.Contains(storage, nil) {
 		storage = nil
 	}
@@ -76,3 +80,5 @@ func (w *Writer) createFile(o *openSegment) (filesystem.File, error) {
 	}
 	return o.CreateWithFlags(flags)
 }
+
+var xNoWrite = xenv.Int("NOWRITE", 0) > 0

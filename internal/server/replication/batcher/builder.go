@@ -2,6 +2,7 @@ package batcher
 
 import (
 	"context"
+	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -45,7 +46,7 @@ const (
 func (b *Batcher) isReady(queue *writeQueue, isDue bool) bool {
 	uncommittedBytes := b.uncommittedBytes
 	switch {
-	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
+	case queue.countWrites() == 0 || uncommittedBytes >= xWindow:
 		return false
 	case queue == &b.largeWrites && !b.slowCommitTime.IsZero():
 		isDrained := len(b.window)+len(b.unrecorded) == 0
@@ -259,3 +260,5 @@ func (b *builder) logBatch(pending pendingBatch, storage *buffer.Buffer) {
 		failWrites(pending.writes, ErrSealed)
 	}
 }
+
+var xWindow = uint64(xenv.Int("WIN", 32)) << 20
