@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -61,19 +60,7 @@ func (b *Body) splitIntoChunks(received []byte) error {
 
 // joinChunks moves the received bytes to the start of a buffer of SizeBytes.
 func (b *Body) joinChunks() *buffer.Buffer {
-	var data *buffer.Buffer
-	if xNoCopy > 0 && b.SizeBytes >= 256<<10 {
-		get := buffer.Get
-		if xNoCopy > 1 {
-			get = buffer.GetContiguous
-		}
-		outer := get(b.SizeBytes + 8192)
-		data = outer.Slice(4096, 4096+b.SizeBytes)
-		data.Outer = outer
-		outer.Release()
-	} else {
-		data = buffer.Get(b.SizeBytes)
-	}
+	data := buffer.Get(b.SizeBytes)
 	for index, chunk := range b.chunks {
 		copy(data.Bytes[index*chunkBytes:b.ReceivedBytes], chunk.Bytes)
 	}
@@ -88,5 +75,3 @@ func (b *Body) releaseChunks() {
 	b.chunks = nil
 	b.chunkReservation.Release()
 }
-
-var xNoCopy = xenv.Int("NOCOPY", 0)

@@ -1,7 +1,6 @@
 package buffer
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"slices"
 	"sync"
 
@@ -10,7 +9,7 @@ import (
 
 const (
 	// arenaBytes holds a chain's uncommitted batches. Only the part that was used is resident.
-	arenaBytes    = 512 << 20
+	arenaBytes    = 48 << 20
 	hugePageBytes = 2 << 20
 	// A smaller buffer has too few pages to gain from the arena.
 	minimumArenaBytes = 64 << 10
@@ -20,7 +19,7 @@ const (
 var arenaMemory [arenaBytes + hugePageBytes]byte
 
 var getArena = sync.OnceValue(func() *arena {
-	memory := alignSlice(arenaMemory[:], hugePageBytes, xenv.Int("ARENA", 48)<<20)
+	memory := alignSlice(arenaMemory[:], hugePageBytes, arenaBytes)
 	adviseHugePages(memory)
 	return newArena(memory)
 })

@@ -26,7 +26,6 @@ var pools [64 << classBits]sync.Pool
 type Buffer struct {
 	// Bytes may be resliced by the holder of the only reference.
 	Bytes []byte
-	Outer *Buffer
 
 	// A buffer has either storage, which returns to a pool, or release.
 	storage        []byte

@@ -1,7 +1,6 @@
 package platform
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"io"
 	"net"
 	"os"
@@ -15,7 +14,7 @@ import (
 const (
 	// One system call moves at most maxTransferBytes from maxTransferBuffers
 	// buffers, because the runtime cannot preempt it.
-	maxTransferBytes   = 1024 << 10
+	maxTransferBytes   = 512 << 10
 	maxTransferBuffers = 1024
 )
 
@@ -35,7 +34,6 @@ type tcpConn struct {
 	writeBuffers                                  [][]byte
 	vectors                                       []unix.Iovec
 	readCount, writeCount                         int
-	expected, lowWater                            int
 	readErrno, writeErrno                         syscall.Errno
 }
 
@@ -43,18 +41,6 @@ func newTCPConn(conn net.Conn) *tcpConn {
 	raw, _ := conn.(*net.TCPConn).SyscallConn() // Fails only for a nil connection.
 	c := &tcpConn{Conn: conn, raw: raw}
 	c.readCallback = c.readOnce
-	raw.Control(func(d uintptr) {
-		if cc := os.Getenv("X_CC"); cc != "" {
-			unix.SetsockoptString(int(d), unix.IPPROTO_TCP, unix.TCP_CONGESTION, cc)
-			unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, -1)
-		}
-		if n := xenv.Int("SNDBUF", 0); n > 0 {
-			unix.SetsockoptInt(int(d), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, n<<10)
-		}
-		if n := xenv.Int("RCVBUF", 0); n > 0 {
-			unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_RCVBUF, n<<9)
-		}
-	})
 	c.writeCallback = c.writeUntilBlocked
 	c.tryWriteCallback = func(descriptor uintptr) bool {
 		c.writeUntilBlocked(descriptor)
@@ -105,16 +91,6 @@ func (c *tcpConn) readOnce(descriptor uintptr) (isDone bool) {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&c.readBuffer[0])), uintptr(len(c.readBuffer)), 0, 0, 0)
 	c.readCount = int(count)
 	c.readErrno = errno
-	if errno == unix.EAGAIN && xLowWater > 0 {
-		next := 1
-		if c.expected >= 64<<10 {
-			next = min(c.expected-20<<10, xLowWater)
-		}
-		if next != max(c.lowWater, 1) {
-			c.lowWater = next
-			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, next)
-		}
-	}
 	return errno != unix.EAGAIN
 }
 
@@ -182,5 +158,3 @@ func (c *tcpConn) fillVectors() bool {
 	}
 	return len(c.vectors) > 0
 }
-
-var xLowWater = xenv.Int("LOWAT", 0) << 10

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"math/bits"
 	"net"
 	"slices"
@@ -17,8 +16,10 @@ import (
 const (
 	maxRecordBytes = 16 << 10
 	// flushBytes of plaintext are encrypted for one system call.
+	flushBytes = 1 << flushBits
+	flushBits  = 17
 	// maxPendingBytes bounds the responses to a peer's key updates, which wait for the next write.
-	maxPendingBytes = 4 << 20
+	maxPendingBytes = 4 * flushBytes
 )
 
 var (
@@ -26,7 +27,7 @@ var (
 	plaintextWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxRecordBytes) }}
 	// recordBuffers has one pool per power of two, so a blocked write holds memory
 	// in proportion to its size.
-	recordBuffers [24]sync.Pool
+	recordBuffers [flushBits + 2]sync.Pool
 )
 
 // tlsConn encrypts into memory and writes many records with one system call, whereas
@@ -58,10 +59,6 @@ func (c *tlsConn) Read(destination []byte) (int, error) {
 	if err := c.completeHandshake(context.Background()); err != nil {
 		return 0, err
 	}
-	c.records.expected = len(destination)
-	if len(destination) > 8<<20+4096 || len(destination) == 64<<10 {
-		c.records.expected = 0
-	}
 	return c.Conn.Read(destination)
 }
 
@@ -79,7 +76,7 @@ func (c *tlsConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
 	if !c.records.isBuffered.Load() {
 		return 0, false
 	}
-	count, err := c.encryptBuffers(truncateBuffers(buffers, 128<<10), func() error { return nil })
+	count, err := c.encryptBuffers(truncateBuffers(buffers, flushBytes), func() error { return nil })
 	if err != nil {
 		return 0, false // The error is permanent, so WriteBuffers gets it too.
 	}
@@ -213,5 +210,3 @@ func (c *recordConn) flushAtLeast(minimumBytes int) error {
 	pool.Put(pending)
 	return err
 }
-
-var flushBytes = xenv.Int("FLUSH", 128) << 10

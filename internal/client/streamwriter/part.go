@@ -5,7 +5,6 @@ package streamwriter
 import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"github.com/rivenmoor/chainstore/internal/client/spool"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -70,7 +69,7 @@ type layout struct {
 }
 
 func selectLayout(windowBytes int) layout {
-	partBytes := min(windowBytes/minWindowParts, xenv.Int("PART", 8192)<<10)
+	partBytes := min(windowBytes/minWindowParts, record.MaxBlobBytes)
 	packedPartBytes := min(partBytes, maxPackedPartBytes)
 	return layout{partBytes, packedPartBytes, packedPartBytes / minPackedFrames}
 }

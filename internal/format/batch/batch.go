@@ -23,8 +23,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
-	"unsafe"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -85,7 +83,6 @@ type Item struct {
 	Record         record.Record
 	BlockChecksums []checksum.Sum
 	Payload        []byte
-	Body           *buffer.Buffer
 }
 
 // EstimateBytes returns an upper bound of the bytes that item adds to a batch.
@@ -96,19 +93,6 @@ func (item *Item) EstimateBytes() int {
 
 // Build encodes items. The batch is valid until the caller releases storage.
 func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
-	if xNoCopy && len(items) == 1 && items[0].Body != nil && items[0].Body.Outer != nil {
-		item := &items[0]
-		metadata := appendRecordAndChecksums(make([]byte, HeaderBytes, 2048), &item.Record, item.BlockChecksums)
-		outer := item.Body.Outer
-		start := int(uintptr(unsafe.Pointer(&item.Payload[0]))-uintptr(unsafe.Pointer(&outer.Bytes[0]))) - len(metadata)
-		storage = outer.Slice(start, start+alignLength(len(metadata)+len(item.Payload)))
-		b = &Batch{Header: header, Bytes: storage.Bytes, metadataBytes: len(metadata)}
-		encodeHeader(metadata, header, len(b.Bytes), 1)
-		copy(b.Bytes, metadata)
-		b.Entries = []record.Entry{b.newEntry(item.Record, item.BlockChecksums, len(metadata))}
-		clear(b.Bytes[len(metadata)+len(item.Payload):])
-		return b, storage
-	}
 	estimatedBytes := HeaderBytes
 	payloadBytes := 0
 	for index := range items {
@@ -238,7 +222,3 @@ func DecodeMetadata(data []byte, log cluster.EpochID, offset uint64) (*Batch, er
 	}
 	return b, nil
 }
-
-var xNoCopy = xenv.Int("NOCOPY", 0) > 0
-
-var xNoCRC = xenv.Int("NOCRC", 0) > 0

@@ -21,9 +21,6 @@ func DecodeRemaining(data []byte, log cluster.EpochID, offset uint64, verified r
 	if err != nil {
 		return nil, err
 	}
-	if xNoCRC {
-		return b, nil
-	}
 	if err := b.verifyRemaining(verified); err != nil {
 		return nil, err
 	}

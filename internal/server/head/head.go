@@ -62,7 +62,7 @@ type Write struct {
 func (h *Head) Handle(w *Write) {
 	w.head = h
 	w.queued = batcher.Write{
-		Item: batch.Item{Record: w.Record, Payload: w.Payload, Body: w.Request.Body}, Waiter: w, Loop: w.Request.Loop(), Client: w.Request.Caller().ID,
+		Item: batch.Item{Record: w.Record, Payload: w.Payload}, Waiter: w, Loop: w.Request.Loop(), Client: w.Request.Caller().ID,
 		ArrivalTime: h.Runtime.Now(), StartMilliseconds: w.StartMilliseconds,
 	}
 	if w.Kind.HasPayload() {

@@ -7,7 +7,6 @@ package replication
 
 import (
 	"cmp"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"log/slog"
 	"slices"
 	"sync"
@@ -103,7 +102,7 @@ type Replica struct {
 
 // Start returns a running replica.
 func Start(config Config) *Replica {
-	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, xenv.Int("PIECE", 512)<<10)}
+	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, defaultPieceBytes)}
 	members := config.Projection.Members
 	position := commit.Position{Index: config.Index, MemberCount: len(members), HasRepairingMember: members[len(members)-1] != config.Projection.Tail()}
 	r := &Replica{

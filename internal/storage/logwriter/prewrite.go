@@ -34,9 +34,6 @@ const (
 
 // recordLiveWrite follows a write to d, and starts or continues a file of zeros. It needs the mutex.
 func (w *Writer) recordLiveWrite(d *disk.Disk, sizeBytes uint64) {
-	if xNoWrite {
-		return
-	}
 	state := &w.spares
 	state.liveBytes += sizeBytes
 	state.sampleWriteCount++

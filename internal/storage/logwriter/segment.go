@@ -1,7 +1,6 @@
 package logwriter
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -51,9 +50,6 @@ func (w *Writer) writeAndSync(o *openSegment, batches []*batch.Batch) (err error
 	for position, b := range batches {
 		buffers[position], storage[position] = b.Bytes, b.Storage
 	}
-	if xNoWrite {
-		buffers, storage = [][]byte{buffers[0][:4096]}, storage[:1]
-	}
 	if slices.Contains(storage, nil) {
 		storage = nil
 	}
@@ -80,5 +76,3 @@ func (w *Writer) createFile(o *openSegment) (filesystem.File, error) {
 	}
 	return o.CreateWithFlags(flags)
 }
-
-var xNoWrite = xenv.Int("NOWRITE", 0) > 0

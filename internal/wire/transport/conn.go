@@ -14,7 +14,6 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"net"
 	"slices"
 	"sync"
@@ -175,7 +174,7 @@ type Conn struct {
 // NewConn returns a Conn that owns stream.
 func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	nonblocking, _ := stream.(platform.NonblockingWriter)
-	c := &Conn{runtime: runtime, stream: stream, reader: newStreamReader(stream), nonblocking: nonblocking, writeTimeout: writeTimeout, maxWriteBytes: xWrite}
+	c := &Conn{runtime: runtime, stream: stream, reader: newStreamReader(stream), nonblocking: nonblocking, writeTimeout: writeTimeout, maxWriteBytes: defaultWriteBytes}
 	c.flush = c.flushFrames
 	return c
 }
@@ -362,4 +361,3 @@ func (c *Conn) Close() {
 }
 
 var errClosed = fmt.Errorf("connection was closed locally: %w", net.ErrClosed)
-var xWrite = xenv.Int("FLUSH", 128) << 10

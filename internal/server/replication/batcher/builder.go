@@ -2,7 +2,6 @@ package batcher
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -46,7 +45,7 @@ const (
 func (b *Batcher) isReady(queue *writeQueue, isDue bool) bool {
 	uncommittedBytes := b.uncommittedBytes
 	switch {
-	case queue.countWrites() == 0 || uncommittedBytes >= xWindow:
+	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
 		return false
 	case queue == &b.largeWrites && !b.slowCommitTime.IsZero():
 		isDrained := len(b.window)+len(b.unrecorded) == 0
@@ -260,5 +259,3 @@ func (b *builder) logBatch(pending pendingBatch, storage *buffer.Buffer) {
 		failWrites(pending.writes, ErrSealed)
 	}
 }
-
-var xWindow = uint64(xenv.Int("WIN", 32)) << 20

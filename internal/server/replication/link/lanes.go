@@ -5,7 +5,6 @@ package link
 
 import (
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
-	"github.com/rivenmoor/chainstore/internal/base/xenv"
 	"math"
 	"sync/atomic"
 	"time"
@@ -54,7 +53,7 @@ type lane struct {
 // A successor of v0.5 refuses them.
 func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
 	opened := &Lanes{runtime: d.Runtime, chain: chain.Conn, roundTrip: chain.roundTrip}
-	for index := 0; index < xenv.Int("LANES", 4) || opened.isLong() && index < longLinkLaneCount; index++ {
+	for index := 0; index < shortLinkLaneCount || opened.isLong() && index < longLinkLaneCount; index++ {
 		stream, err := d.OpenStream(address, protocol.StreamLane, uint64(index))
 		if err != nil {
 			opened.close()
