@@ -29,7 +29,7 @@ That allows 4.4 ns, and the measured 7.6 predicts 2.9 GB/s. Copies to and from m
 **Servers that stored only 4 KiB of each batch reached 3.05 GB/s.** That is three TLS hops and the checksums alone. So 5 GB/s needs servers on machines of their own,
 where the client's 1.7 ns per byte is 8.5 cores. That was not measured.
 
-The profile at 2.4 GB/s: receiving TLS 24%, of which the socket 10; encrypting 16%; sending 16%; the log's writes and pages 14 to 19%; checksums 6%; other copies 7%; the scheduler 3 to 5%; the collector under 1%.
+The profile at 2.4 GB/s: receiving TLS 24%, of which the socket 10; encrypting 16%; sending 16%; the log's writes and pages 14 to 19%; checksums 6%; other copies about 7%; the scheduler 3 to 5%; the collector under 1%.
 
 ## What was kept
 
@@ -44,7 +44,7 @@ Three alternating rounds, each row on top of the one before, in MB/s:
 | Each piece verified when it arrives | 2,370; 2,429; 2,550 | 2,257; 2,282; 2,256 |
 
 **Extra connections.** One connection carried 820 MB/s, and four took one stream on one chain to 2,307 (one run each). A client opens them while it exchanges 200 MB/s of large blobs with one server, the rule of the [lanes](lanes.md).
-Probes use the first connection, and a receipt on any suppresses them, so a connection that lost every packet held its appends until their timeout. Each of several connections is therefore tested by itself.
+Probes use the first connection, and a receipt on any suppresses them, so a connection that lost every packet would hold its appends until their timeout. Each of several connections is therefore tested by itself.
 The first version took the rate from the send window, which needs 25 MB in flight, and left reads out. Measuring the rate changed no follower's p99, and `cat` from 1,786 to 1,965 MB/s in one run.
 Pipelining one connection over several tasks was not built: encryption and its two copies would still run on one.
 
@@ -94,7 +94,7 @@ Wrong guesses:
 Not built:
 
 - Kernel TLS: the development kernel [has none](zero-copy.md#kernel-tls).
-- A record layer that encrypts from and into the batch would save 9 of the 13 copies, but it would be this project's own TLS.
+- A record layer that encrypts from and into the batch would save 9 of the 11 copies, but it would be this project's own TLS.
 - Go 1.26's AES-GCM does not use VAES, and the CRC library uses wide multiplication only with AVX-512. The two are 25% of the profile.
 
 ## A follower's p99
