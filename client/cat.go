@@ -87,16 +87,19 @@ func ResumeFrom(position *Position) CatOption {
 	return func(o *catOptions) { o.start = start }
 }
 
-// ReuseData makes Blob.Data valid only until the iteration continues, which saves allocations.
+// ReuseData makes Blob.Data valid only until the iteration continues, which saves allocations. It is not
+// the default, because a retained slice would change. Use it for large frames. See journal/cat.md.
 func ReuseData() CatOption { return func(o *catOptions) { o.reusesData = true } }
 
 // SplitFrames makes Cat return a large frame as consecutive Blobs of at most MaxBlobBytes, so that it
 // need not fit into memory. See Blob.Remaining. The end of the context can stop the iteration between two
 // of them. So can a failed read, if the frame exceeds 256 MiB or with LowMemory.
+// So it is not the default. Use it if a frame may exceed the memory. See journal/cat.md.
 func SplitFrames() CatOption { return func(o *catOptions) { o.splitsFrames = true } }
 
 // LowMemory makes Cat use about 16 MiB, and 3 bytes for each blob of the prefix. It then
-// reads nothing ahead, and sorts in os.TempDir above 16,384 blobs.
+// reads nothing ahead, and sorts in os.TempDir above 16,384 blobs. That is slower, so it is not
+// the default. Use it for many concurrent calls, as in a gateway. See journal/cat.md.
 func LowMemory() CatOption {
 	return func(o *catOptions) {
 		o.memoryBlobs = lowMemoryBlobs

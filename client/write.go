@@ -36,6 +36,9 @@ type appendOptions struct {
 // another, so that it is never stored twice. A retry also waits while that chain
 // cannot prove that the first attempt is absent. It skips a full chain that has
 // stored none of its attempts.
+//
+// It is not the default, because the append then waits out every fault of that chain. Use it if
+// a copy without a receipt costs more than that delay. See journal/deduplication.md.
 func Pinned() AppendOption {
 	return func(o appendOptions) appendOptions { o.isPinned = true; return o }
 }

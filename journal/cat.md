@@ -101,3 +101,13 @@ merger without output, which restores its duplicate detection. Filtering the out
 The costs are one listing of the prefix for each start, and one range for each file, hole and duplicate.
 
 HTTP sends the lines of `cat --json`. Base64 adds a third, but every language reads lines, and few read a multipart stream.
+
+## Options that are off by default
+
+This entry has no measurement of any of them alone.
+
+| Option | Gain | Why it is off | Used by |
+| --- | --- | --- | --- |
+| `ReuseData` | No allocation for each blob | A slice that the caller retains would change | `cat`, HTTP and `bench` |
+| `SplitFrames` | A frame need not fit into memory | An iteration can end inside a frame | `cat` and HTTP |
+| `LowMemory` | About 16 MiB for each call | It reads nothing ahead, and sorts on disk sooner | HTTP |

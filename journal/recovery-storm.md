@@ -14,6 +14,7 @@ The first and third are why `bench` opened so many connections at its start. Its
 clients' timeouts have adapted. With 9,000 clients it opened 53,000 to 55,000. It now opens 18,500: one for discovery and one to the head.
 
 All runs below used 7 cores of a busy 32-core VM, TLS and tmpfs. The load generator is not in the repository; `scenario storm` is its smaller equivalent.
+In one run of that, with 1,800 clients, no receipt arrived for 0.2 s after a kill of the head, and each client made 1 handshake.
 "Before" is 2f5e6884. Runs alternated, and every receipt was read back.
 
 ## Design

@@ -2,7 +2,7 @@
 
 ## The main job at full size
 
-The job is 30 s of the brief's peak: 60 GB in 4.49 million appends of mixed sizes, with TLS, from 9,000 connections with skewed prefixes, into 20 chains.
+The job is 30 s of the required peak load: 60 GB in 4.49 million appends of mixed sizes, with TLS, from 9,000 connections with skewed prefixes, into 20 chains.
 The 60 servers had 8-core AMD EPYC virtual machines, and the load 40 with 4 cores, each of which ran:
 
 ```sh

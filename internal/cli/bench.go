@@ -47,6 +47,8 @@ type benchCommand struct {
 	Pin           bool          `help:"Keep each prefix on its first chain."`
 	Stream        bool          `help:"Make each connection one stream writer, whose frames count as appends."`
 	Followers     int           `placeholder:"N" help:"With --stream, that many further clients follow the prefixes, and verify order and bytes."`
+	// Bare saves 40% of the generator's CPU. It is off, because it omits the client that users run, and fails at any fault.
+	// Turn it on to measure servers that share their processors with the generator. See journal/append-path.md.
 	Bare          bool          `help:"Append through the protocol alone: less CPU than the Go client, but no retry or failover."`
 	MaxBytes      byteCount     `placeholder:"SIZE" help:"End the timed interval after this much payload."`
 	VerifyEvery   int           `default:"1" placeholder:"N" help:"Read back only every Nth acknowledged append."`

@@ -80,8 +80,9 @@ func (e *environment) printReceipt(receipt client.Receipt, err error) error {
 }
 
 type appendCommand struct {
-	Prefix         string  `arg:"" help:"Prefix of the file that takes the blob."`
-	Path           string  `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
+	Prefix string `arg:"" help:"Prefix of the file that takes the blob."`
+	Path   string `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
+	// Pin is client.Pinned, which states the trade-off.
 	Pin            bool    `help:"Wait for the prefix's first chain with space instead of moving to another."`
 	IdempotencyKey *string `placeholder:"KEY" help:"Store the blob once: repeating the command returns the first receipt."`
 	sourceFlags

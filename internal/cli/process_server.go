@@ -13,12 +13,16 @@ import (
 
 type serverCommand struct {
 	nodeFlags
-	ClusterID   string     `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
-	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
-	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
-	S3          string     `name:"s3" placeholder:"HOST:PORT" help:"Listen address for the S3 API."`
-	CORSOrigin  []string   `name:"cors-origin" sep:"none" placeholder:"ORIGIN" help:"Let pages of this origin, such as https://igv.org, read over HTTP and S3; repeat it for each."`
-	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory on a log disk; repeat it for each disk."`
+	ClusterID string `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
+	Listen    string `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
+	HTTP      string `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
+	S3        string `name:"s3" placeholder:"HOST:PORT" help:"Listen address for the S3 API."`
+	// CORSOrigin lets viewers in a browser read. It is empty by default, so that no other site's page can.
+	// Set it to the origins of the viewers in use. See journal/cors.md.
+	CORSOrigin []string `name:"cors-origin" sep:"none" placeholder:"ORIGIN" help:"Let pages of this origin, such as https://igv.org, read over HTTP and S3; repeat it for each."`
+	DataDir    []string `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory on a log disk; repeat it for each disk."`
+	// ArchiveDir makes reads, repair and the catalog of a large archive far cheaper. It is empty by default, because it needs
+	// further disks and writes each byte twice. Set it for hard disks, and for a mirror. See journal/packs.md.
 	ArchiveDir  []string   `type:"path" sep:"none" placeholder:"DIR" help:"Directory on an archive disk, which takes committed data in packs; repeat it for each disk."`
 	Registry    []string   `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
 	FormatEmpty bool       `help:"Format empty data directories, which declares their previous disks lost even if they hold the last copy. Prefer --format-only, which checks that."`
@@ -29,8 +33,10 @@ type serverCommand struct {
 	ScrubRate   *byteCount `help:"Bytes verified per second in the background, by default 10MB for each disk; raised as needed for a pass every 28 days; 0 disables it."`
 	Pprof       string     `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
-	AuditLog    string `type:"path" placeholder:"PATH" help:"File for the audit log, as JSON lines (default: the log on stderr)."`
-	AuditAccess bool   `help:"Record every access in the audit log, besides refusals and administration."`
+	AuditLog string `type:"path" placeholder:"PATH" help:"File for the audit log, as JSON lines (default: the log on stderr)."`
+	// AuditAccess shows who has read or written each name. It is off, because it costs 16% more CPU per append.
+	// Turn it on where every access must be traceable. See journal/usage-and-audit.md.
+	AuditAccess bool `help:"Record every access in the audit log, besides refusals and administration."`
 
 	RegistryCAFile   string `name:"registry-ca-file" type:"path" placeholder:"PATH" help:"CA certificate of an existing etcd."`
 	RegistryCertFile string `type:"path" placeholder:"PATH" and:"registry-key-pair" help:"Client certificate for an existing etcd."`

@@ -28,10 +28,12 @@ const (
 )
 
 type streamCommand struct {
-	Prefix        string        `arg:"" help:"Exact prefix."`
-	FrameSize     *string       `xor:"framing" placeholder:"SIZE" help:"Frames of that size, such as 4096 or 8MiB. By default, a frame is whatever has arrived."`
-	Framed        bool          `xor:"framing" help:"Each frame follows its length as 8 little-endian bytes."`
-	Window        *string       `placeholder:"SIZE" help:"Memory for frames without a receipt (default: 256MiB, or a quarter of the cgroup's limit). A frame may be larger."`
+	Prefix    string  `arg:"" help:"Exact prefix."`
+	FrameSize *string `xor:"framing" placeholder:"SIZE" help:"Frames of that size, such as 4096 or 8MiB. By default, a frame is whatever has arrived."`
+	Framed    bool    `xor:"framing" help:"Each frame follows its length as 8 little-endian bytes."`
+	Window    *string `placeholder:"SIZE" help:"Memory for frames without a receipt (default: 256MiB, or a quarter of the cgroup's limit). A frame may be larger."`
+	// Spool keeps the unacknowledged frames through a crash or a long outage. It is off, because it needs a local disk, which
+	// then limits the rate. Set it if the producer can neither wait nor repeat frames. See journal/streams.md.
 	Spool         *string       `placeholder:"DIRECTORY" help:"Sync each frame there first, and keep it until it is acknowledged. The next run sends what is left."`
 	SpoolSize     *string       `placeholder:"SIZE" help:"Stop reading stdin while the spool has that much (default: 16GiB)."`
 	OutageTimeout time.Duration `placeholder:"DURATION" help:"Fail if a part has no receipt for that long. By default, the stream waits out every outage."`

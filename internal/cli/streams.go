@@ -22,6 +22,8 @@ const standardStream = "-"
 
 // sourceFlags are the flags of the commands that read local files.
 type sourceFlags struct {
+	// AssumeClosed allows uploads where the kernel reports no writers. It is off, because an idle writer's fragment would take
+	// the name permanently. Turn it on if no writer can be idle. See journal/bugs/K6.md.
 	AssumeClosed bool `env:"CHAINSTORE_ASSUME_CLOSED" help:"Accept a file whose writers are hidden, as on NFS, overlayfs, macOS or in another account, once it is unchanged for 2 s."`
 }
 

@@ -15,7 +15,9 @@ import (
 type uploadFlags struct {
 	BandwidthLimit *string `name:"bwlimit" placeholder:"RATE" help:"Upload limit as in rclone: 10M is 10 MiB/s, and '08:00,2M 18:00,off' a timetable."`
 	StateDirectory string  `name:"state-dir" env:"CHAINSTORE_STATE_DIR" placeholder:"PATH" help:"Where the progress of uploads is saved (default: chainstore in $$XDG_STATE_HOME, or else in ~/.local/state, ~/Library/Application Support or %LocalAppData%)."`
-	AssumeComplete bool    `env:"CHAINSTORE_ASSUME_COMPLETE" help:"Take the end of a pipe, or for sync a settled file, as complete. If its writer has failed or paused, the name keeps the fragment."`
+	// AssumeComplete needs no marker, size or digest. It is off, because a failed writer's fragment would take the name
+	// permanently. Turn it on if the source has no other sign of its end. See journal/bugs/K5.md.
+	AssumeComplete bool `env:"CHAINSTORE_ASSUME_COMPLETE" help:"Take the end of a pipe, or for sync a settled file, as complete. If its writer has failed or paused, the name keeps the fragment."`
 	sourceFlags
 }
 

@@ -9,7 +9,9 @@ import (
 const (
 	// DefaultFailureTimeout outlasts a pause of 2 s at full load.
 	DefaultFailureTimeout = 3 * time.Second
-	MinFailureTimeout     = 300 * time.Millisecond
+	// MinFailureTimeout ends a silent failure after 0.3 to 0.6 s. It is not the default, because each longer pause then
+	// costs three epochs. Use it if keyed appends cannot wait for seconds, and servers rarely pause.
+	MinFailureTimeout = 300 * time.Millisecond
 	// MaxFailureTimeout is what the time budget of P5 allows for detection.
 	MaxFailureTimeout = 5 * time.Second
 )
