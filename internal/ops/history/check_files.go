@@ -152,7 +152,7 @@ func (c *checker) checkVisibility(file *fileEvidence) {
 			for _, chunk := range o.Entries {
 				listed = listed.Add(chunk.Range())
 			}
-			if omitted := visible.Subtract(listed); len(omitted) > 0 {
+			if omitted := visible.Subtract(listed).Subtract(file.listOmissible(o)); len(omitted) > 0 {
 				timeline.reportOmission(o, omitted[0])
 			}
 		}
@@ -161,10 +161,28 @@ func (c *checker) checkVisibility(file *fileEvidence) {
 	timeline = visibilityTimeline{checker: c, observations: file.observations}
 	slices.SortStableFunc(file.sizes, func(a, b sizeReport) int { return cmp.Compare(a.operation.Start, b.operation.Start) })
 	for _, report := range file.sizes {
-		if visible := timeline.advanceTo(report.operation); len(visible) > 0 && report.size < visible[len(visible)-1].End {
+		visible := timeline.advanceTo(report.operation)
+		if omissible := file.listOmissible(report.operation); len(omissible) > 0 {
+			visible = visible.Subtract(omissible)
+		}
+		if len(visible) > 0 && report.size < visible[len(visible)-1].End {
 			timeline.reportOmission(report.operation, rangeset.Range{Start: report.size, End: visible[len(visible)-1].End})
 		}
 	}
+}
+
+// listOmissible returns the WaivedRanges of a flagged listing, without the bytes that any receipt or read has shown.
+func (f *fileEvidence) listOmissible(listing *Operation) rangeset.Set {
+	omissible := listing.WaivedRanges[f.name]
+	if !listing.HasUnidentifiedLoss || len(omissible) == 0 {
+		return nil
+	}
+	for _, seen := range f.observations {
+		if kind := seen.witness.Kind; kind != KindListFiles && kind != KindListChunks && kind != KindFileSize {
+			omissible = omissible.Subtract(rangeset.Set{seen.Range})
+		}
+	}
+	return omissible
 }
 
 // visibilityTimeline replays a file's observations in the order in which they ended.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -228,6 +229,29 @@ func TestCheckDetectsViolations(t *testing.T) {
 				t.Errorf("violations = %v, expected one that starts with %q", report.Violations, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestFlaggedListingMayOmitOnlyAWaivedRangeWithoutAReceipt(t *testing.T) {
+	failedAppend := withError(newAppend(1, 0), protocol.Unavailable)
+	for _, testCase := range []struct {
+		name               string
+		earlier            Operation
+		isFlagged, isValid bool
+		waivedEnd          uint64
+	}{
+		{"listed range", newChunkListing(newChunk(1, 0)), true, true, blobBytes},
+		{"no flag", newChunkListing(newChunk(1, 0)), false, false, blobBytes},
+		{"shorter waived range", newChunkListing(newChunk(1, 0)), true, false, blobBytes - 1},
+		{"receipt", newAppend(1, 0), true, false, blobBytes},
+		{"read", newRead(0, newPayload(1)), true, false, blobBytes},
+	} {
+		for _, listing := range []Operation{newChunkListing(), {Kind: KindListFiles, Name: testPrefix}} {
+			listing.HasUnidentifiedLoss, listing.WaivedRanges = testCase.isFlagged, map[string]rangeset.Set{testFile: {{End: testCase.waivedEnd}}}
+			if err := checkSequence([]Operation{failedAppend, testCase.earlier, listing}, 0).Err(); (err == nil) != testCase.isValid {
+				t.Errorf("%s, %s: error = %v, expected is_valid=%t", testCase.name, listing.Kind, err, testCase.isValid)
+			}
+		}
 	}
 }
 

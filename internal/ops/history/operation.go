@@ -82,8 +82,11 @@ type Operation struct {
 	// Error is empty if the operation succeeded.
 	Error   protocol.Code `json:"error,omitempty"`
 	Message string        `json:"message,omitempty"`
-	// HasUnidentifiedLoss is that of the error.
+	// HasUnidentifiedLoss is that of the error, or of a listing of files or chunks.
 	HasUnidentifiedLoss bool `json:"has_unidentified_loss,omitempty"`
+	// WaivedRanges holds, by file, the lost records that such a listing may omit, although an earlier listing had them.
+	// Only a caller of Check who knows what was lost sets it.
+	WaivedRanges map[string]rangeset.Set `json:"-"`
 	// Result is the receipt, the object, or the file with its size as Length.
 	Result Descriptor `json:"result,omitzero"`
 	Copies int        `json:"copies,omitempty"`

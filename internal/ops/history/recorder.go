@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -82,6 +83,16 @@ func (c *Client) record(o Operation, call func(o *Operation) error) Operation {
 	return o
 }
 
+// recordListing also records whether the listing reports a waived loss.
+func (c *Client) recordListing(ctx context.Context, o Operation, list func(context.Context, *Operation) error) Operation {
+	return c.record(o, func(o *Operation) error {
+		var hasLoss atomic.Bool
+		err := list(client.WithLossReport(ctx, func() { hasLoss.Store(true) }), o)
+		o.HasUnidentifiedLoss = hasLoss.Load()
+		return err
+	})
+}
+
 // recordWrite generates the payload of o and records call.
 func (c *Client) recordWrite(o Operation, call func(o *Operation, payload []byte) error) Operation {
 	payload := GeneratePayload(o.Seed, o.Length)
@@ -158,7 +169,7 @@ func (c *Client) FileSize(ctx context.Context, file string) Operation {
 
 // ListChunks lists the written ranges of a file.
 func (c *Client) ListChunks(ctx context.Context, file string) Operation {
-	return c.record(Operation{Kind: KindListChunks, Name: file}, func(o *Operation) error {
+	return c.recordListing(ctx, Operation{Kind: KindListChunks, Name: file}, func(ctx context.Context, o *Operation) error {
 		return collectEntries(o, c.client.ListChunks(ctx, file, client.AllowIncompleteChunks()), func(chunk client.Chunk) Descriptor {
 			return Descriptor{Offset: uint64(chunk.Offset), Length: uint64(chunk.Length), Checksum: chunk.Checksum}
 		})
@@ -167,7 +178,7 @@ func (c *Client) ListChunks(ctx context.Context, file string) Operation {
 
 // ListFiles lists the files of a prefix and of the prefixes below it.
 func (c *Client) ListFiles(ctx context.Context, prefix string) Operation {
-	return c.record(Operation{Kind: KindListFiles, Name: prefix}, func(o *Operation) error {
+	return c.recordListing(ctx, Operation{Kind: KindListFiles, Name: prefix}, func(ctx context.Context, o *Operation) error {
 		return collectEntries(o, c.client.ListFiles(ctx, prefix), func(file client.File) Descriptor {
 			return Descriptor{Name: file.Name, Length: uint64(file.Size)}
 		})

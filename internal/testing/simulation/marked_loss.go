@@ -4,6 +4,7 @@ package simulation
 // cannot know that it had no receipt. This file lets an operator declare exactly that range lost, so that the run goes on.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +27,15 @@ type markedLoss struct {
 	ranges map[uint64]rangeset.Set
 	// startTime is the history's time of the first seal. Keyed and pinned appends must succeed by proofDeadline, or awaitsOperator.
 	startTime, proofDeadline int64
+	// declarationTimes has the history's time of the operator's step that declared each range lost.
+	declarationTimes map[cluster.UnidentifiedLoss]int64
 }
 
 func (s *simulation) recordMarkedLoss(sealed *cluster.Projection, lost rangeset.Set) {
 	s.counters["mark: unacknowledged batch lost"]++
 	s.tracef("chain %d has lost %v of epoch %d, which had no receipt", sealed.Chain, lost, sealed.Epoch)
 	if s.markedLosses[sealed.Chain] == nil {
-		s.markedLosses[sealed.Chain] = &markedLoss{ranges: map[uint64]rangeset.Set{}, startTime: s.control.Now().UnixNano()}
+		s.markedLosses[sealed.Chain] = &markedLoss{ranges: map[uint64]rangeset.Set{}, declarationTimes: map[cluster.UnidentifiedLoss]int64{}, startTime: s.control.Now().UnixNano()}
 	}
 	for _, r := range lost {
 		s.monitor.destroyedBatches = append(s.monitor.destroyedBatches, batchID{sealed.ID(), r})
@@ -56,11 +59,14 @@ func (s *simulation) declareMarkedLosses() (err error) {
 		if loss.proofDeadline != awaitsOperator || s.registry.haltedChains[chainID] {
 			continue
 		}
+		stepStart := s.control.Now().UnixNano()
 		stepErr := s.waiveLostRanges(s.clients[0].client, chainID)
 		for _, declared := range s.registry.clusterMap.Chains[chainID].LostRanges {
 			if !loss.ranges[declared.Epoch].Contains(declared.Range) {
 				s.failf("P1: every server of chain %d lacks %+v, but the faults have destroyed only %v", chainID, declared, loss.ranges)
 			}
+			key := cluster.UnidentifiedLoss{Epoch: declared.Epoch, Range: declared.Range}
+			loss.declarationTimes[key] = cmp.Or(loss.declarationTimes[key], stepStart)
 		}
 		if stepErr != nil {
 			err = errors.Join(err, fmt.Errorf("declare the loss of %v on chain %d: %w", loss.ranges, chainID, stepErr))
@@ -118,6 +124,9 @@ func (s *simulation) readBack(auditor *clientHost) error {
 func (s *simulation) translateMarkedLosses(operations []history.Operation) []history.Operation {
 	for index := range operations {
 		o := &operations[index]
+		if o.Error == "" && o.HasUnidentifiedLoss && len(s.markedLosses) > 0 {
+			o.WaivedRanges = s.listDeclaredRecords(o.End)
+		}
 		file, err := record.ParseFileName(o.Name)
 		for chainID, loss := range s.markedLosses {
 			switch {
@@ -134,6 +143,28 @@ func (s *simulation) translateMarkedLosses(operations []history.Operation) []his
 		}
 	}
 	return operations
+}
+
+// listDeclaredRecords returns, by file, the records of the batches that were declared lost before the history's time end.
+// A catalog may have listed them until then. The declaration drops their rows if their index is lost too.
+func (s *simulation) listDeclaredRecords(end int64) map[string]rangeset.Set {
+	isDeclared := func(id batchID) bool {
+		if loss := s.markedLosses[s.registry.projections[id.log].Chain]; loss != nil {
+			for declared, declarationTime := range loss.declarationTimes {
+				if declared.Epoch == id.log.Number && declared.Range.Overlaps(id.logRange) && declarationTime <= end {
+					return s.isMarkedLoss(id)
+				}
+			}
+		}
+		return false
+	}
+	ranges := map[string]rangeset.Set{}
+	for receipt, batches := range s.records.byReceipt {
+		if slices.ContainsFunc(batches, isDeclared) {
+			ranges[receipt.name] = ranges[receipt.name].Add(rangeset.Range{Start: receipt.offset, End: receipt.offset + receipt.length})
+		}
+	}
+	return ranges
 }
 
 func (s *simulation) isDeclaredLost(id batchID) bool {
