@@ -38,6 +38,7 @@ def read_device_counters(disk: str, interface: str) -> dict[str, float]:
         "disk_busy_ms": disk_fields[9],
         "sent_bytes": int((network / "tx_bytes").read_text()),
         "received_bytes": int((network / "rx_bytes").read_text()),
+        "packets": sum(int((network / name).read_text()) for name in ("rx_packets", "tx_packets")),
     }
 
 

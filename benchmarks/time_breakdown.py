@@ -26,6 +26,7 @@ def summarize_machine(samples: list[Sample]) -> dict[str, float]:
         "idle %": 100 * idle_ticks / total_ticks,
         "sent MB/s": change["sent_bytes"] / seconds / 1e6,
         "received MB/s": change["received_bytes"] / seconds / 1e6,
+        "packets/s": change["packets"] / seconds,
         "disk busy %": change["disk_busy_ms"] / seconds / 10,
         "disk writes/s": change["disk_writes"] / seconds,
         "disk write ms": change["disk_write_ms"] / max(change["disk_writes"], 1),
