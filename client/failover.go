@@ -86,11 +86,19 @@ func (f *failover) run() error {
 		if f.candidates[f.active].shouldReroute(now) {
 			return errRerouted
 		}
-		if !f.isRefused(now) {
+		switch active := &f.candidates[f.active]; {
+		case !active.isDone && f.router.isInOutage():
+			wakeTime = earlierTime(wakeTime, f.placeDuringOutage(now))
+		case !f.isRefused(now):
 			wakeTime = earlierTime(wakeTime, f.leaveIfLate(now))
 			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
-		} else if !f.activateNext(now) && f.isEveryChainFull() {
-			return f.candidates[f.active].err
+		default:
+			if active.err == nil || active.err.Code != ErrNoSpace && active.err.Code != ErrOverloaded {
+				f.router.recordChainFailure(active.chain, now)
+			}
+			if !f.activateNext(now) && f.isEveryChainFull() {
+				return f.candidates[f.active].err
+			}
 		}
 		wakeTime = earlierTime(wakeTime, f.candidates[f.active].send(now))
 		wakeTime = earlierTime(wakeTime, f.balanceBacklog(now))

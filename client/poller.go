@@ -17,6 +17,9 @@ const (
 	// The pause before a server is asked again is a quarter of the poller's age, within these bounds.
 	minPollInterval = 25 * time.Millisecond
 	maxPollInterval = time.Second
+	// While no server listens, the pause is half of that age, within these bounds. See journal/fleet-restart.md.
+	minRestartInterval = 400 * time.Millisecond
+	maxRestartInterval = 1500 * time.Millisecond
 	// A poller waits for a server before it also asks the next. The delay triples with each silent server. It is
 	// maxHedgeDelay for one that answers or may hold the request, since that may be cut off from its chain.
 	minHedgeDelay = 100 * time.Millisecond

@@ -235,6 +235,10 @@ func (s *pollSession) handleFailure(p *probe, err error, now time.Time) {
 		s.hedgeTime = now.Add(s.drawPollInterval(now))
 	case len(s.queue)%roundLength > 0 && !s.failures.isLocal:
 		s.hedgeTime = now
+	case s.failures.hasDialFailure && len(s.probes) == 0 && s.topology.clusterMap.Load() != nil:
+		// No server of the round listens, so only a caller that waits justifies another.
+		s.finishRefresh()
+		s.hedgeTime = now.Add(addJitter(s.topology.runtime, min(max(now.Sub(s.startTime).Abs()/2, minRestartInterval), maxRestartInterval)))
 	case len(s.probes) == 0 || len(s.queue) > 0:
 		s.hedgeTime = now.Add(s.drawPollInterval(now))
 	}

@@ -144,6 +144,12 @@ func (p *connectionPool) inspect(address string, answerLifetime time.Duration) (
 	return p.runtime.Now().Sub(conn.answerTime) < answerLifetime, conn.userCount > 0
 }
 
+// isConnected reports whether the latest call on the connection to address got a response.
+func (p *connectionPool) isConnected(address string) bool {
+	isAnswering, _ := p.inspect(address, regularIdleTimeout)
+	return isAnswering
+}
+
 func (p *connectionPool) close() {
 	p.isClosed.Store(true)
 	p.mutex.Lock()

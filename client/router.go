@@ -68,6 +68,7 @@ type router struct {
 	budget placement.RetryBudget
 	// congestion decides when to leave a chain that answers, but late.
 	congestion placement.CongestionDetector
+	outage     outage
 	// ranking caches the result for rankedPrefix and rankedMap, since most clients
 	// use one prefix.
 	ranking      []uint32
@@ -243,6 +244,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	defer r.mutex.Unlock()
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.budget.Deposit()
+	r.outage.recordReceipt(chain)
 	if sizeBytes < placement.LargeBlobBytes {
 		observePeakLatency(chain, latency, now)
 	}
@@ -297,11 +299,14 @@ func (r *router) findAvoidanceStart(chain *chainView, now time.Time) time.Time {
 
 // avoidChain steers appends away from chain. After a failure or an overload that takes a
 // token of the retry budget, which covers every append that leaves the chain meanwhile.
-// Without a token it returns false.
+// Without a token it returns false, and a failure starts an outage, whose moves need an answer instead.
 func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !isAvoided(chain, now) && !avoidanceRules[cause].needsProbe && !r.budget.Withdraw(now) {
+		if cause == causeFailure {
+			r.outage.start(now)
+		}
 		return false
 	}
 	r.startAvoidance(chain, cause, now)
@@ -365,6 +370,7 @@ func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time
 			unusable = append(unusable, chain)
 		case state.hasFailed && !state.isInconclusive:
 			r.startAvoidance(chain, causeFailure, now)
+			r.outage.recordFailure(chain, now)
 			continue
 		case !state.acceptsWrites():
 			retryTime = earlierTime(retryTime, state.answerTime.Add(lifetime))

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func (c *mockChain) killServers() {
+	for _, s := range c.servers {
+		s.kill()
+	}
+}
+
+// startSealedServers starts the servers, which take no write until the returned function is called.
+func (m *mockCluster) startSealedServers(id int) (startEpoch func()) {
+	chain := m.chains[id]
+	chain.load = &protocol.Load{IsStalled: true}
+	chain.intercept = interceptWrites(func() error { return protocol.Errorf(ErrWrongEpoch, "the head is sealed") })
+	for _, s := range chain.servers {
+		s.start()
+	}
+	return func() {
+		chain.load, chain.intercept = &protocol.Load{}, nil
+		m.changeEpoch(id, 0, 1, 2)
+	}
+}
+
+func TestRestartOfAFleetCostsFewDialsAndConnections(t *testing.T) {
+	const (
+		chainCount, appendCount                  = 100, 30
+		downTime, sealedTime                     = 20 * time.Second, 6 * time.Second
+		maxDialCount, maxConnectionCount, maxLag = 180, 6, 100 * time.Millisecond
+	)
+	runMockWithLoad(t, chainCount, func(m *mockCluster, _ *Client) {
+		sockets := &countingNetwork{Network: m.sockets}
+		m.sockets = sockets
+		c := m.newClient()
+		c.timeout = time.Minute
+		m.warmUp(c)
+		for _, chain := range m.chains {
+			chain.killServers()
+		}
+		sockets.dialCount = 0
+		epochTime := m.scheduler.Now() + downTime + sealedTime
+		m.scheduler.After(downTime, func() {
+			if sockets.dialCount > maxDialCount {
+				t.Errorf("%d dials in %v, expected at most %d", sockets.dialCount, downTime, maxDialCount)
+			}
+			for id := range m.chains {
+				m.scheduler.After(sealedTime, m.startSealedServers(id))
+			}
+		})
+		cost := m.measureCost(func() {
+			platform.RunParallel(m.process, appendCount, appendCount, func(index int) {
+				m.scheduler.Sleep(time.Duration(index) * time.Second)
+				start := m.scheduler.Now()
+				m.appendText(c, "camera", fmt.Sprint(index))
+				if lag := m.scheduler.Now() - max(start, epochTime); lag > maxLag {
+					t.Errorf("append %d ended %v after the epoch, expected at most %v", index, lag, maxLag)
+				}
+			})
+		})
+		if cost.connectionCount > maxConnectionCount {
+			t.Errorf("the restart cost %d connections, expected at most %d", cost.connectionCount, maxConnectionCount)
+		}
+	})
+}
+
+func TestAppendsFindTheFewChainsThatSurvive(t *testing.T) {
+	const chainCount, failedCount = 20, 12
+	const maxFirstLatency, maxLatency = time.Second, 100 * time.Millisecond
+	runMockWithLoad(t, chainCount, func(m *mockCluster, c *Client) {
+		m.warmUp(c)
+		for _, id := range m.rankChains()[:failedCount] {
+			m.chains[id].killServers()
+		}
+		for index, limit := 0, maxFirstLatency; index < 30; index, limit = index+1, maxLatency {
+			if _, latency := m.appendText(c, "camera", "frame"); latency > limit {
+				t.Errorf("append %d took %v, expected at most %v", index, latency, limit)
+			}
+			m.scheduler.Sleep(700 * time.Millisecond)
+		}
+	})
+}
