@@ -353,3 +353,34 @@ One machine cannot answer these, because its servers share processors, one disk 
 1. On separate machines, does a chain beat NATS in throughput and latency? What does the persist mark gain? Does every receipt survive real power losses? Three servers and one load machine suffice.
 2. With 20 chains on 60 machines and 20,000 TLS clients, where does the time of the brief's peak go? Does it hold with a p99.9 under 250 ms through pauses, a crash and a repair, beside a stream and its follower? Does the throughput grow with the chains?
 3. With 1,000 servers and 20,000 clients, does P5 hold after a tenth of the machines fail at once, and after a power loss everywhere?
+
+### One chain beside NATS
+
+Three servers and the load had 8 cores each, at 8e288490. `iperf3` carried 2.3 to 3.1 Gbit/s between two of them. The systems alternated three times, for 4 s per case. Only chainstore used TLS. NATS had six streams and `sync_interval: always`.
+"Without marks" is the same binary on a cluster that 2f5e6884 had initialized. **The host slowed every system in the third round**, from the middle of that case on.
+
+| 512 connections | 8e288490 | Without marks | 2f5e6884 | NATS |
+| --- | --- | --- | --- | --- |
+| 4 KiB, thousand appends/s | 33.4, 23.4, 31.7 | 18.6, 20.0, 23.1 | 21.8, 23.8, 12.7 | 34.1, 37.9, 11.4 |
+| Mixed, MB/s | 175, 163, 225 | 181, 200, 120 | 165, 204, 50 | 235, 238, 127 |
+| One client, p50 in ms | 7.7, 8.2, 6.9 | 10.5, 12.7, 19.5 | 9.3, 8.8, 18.3 | 5.1, 6.7, 12.4 |
+
+**A chain does not beat NATS here**: by the medians it has 0.93 and 0.75 times the throughput, and 1.15 times the latency. An append takes five one-way trips, and one of NATS four, since it needs only two copies.
+NATS's clients also share 24 connections, which saves packets, and the tunnel's cost is per packet. The marks gave 1.6 times the small appends and 0.6 times the latency, and nothing for mixed sizes.
+
+A first test of power losses was void, because its script gave three servers one profiling port.
+
+### 20 chains
+
+journal/time-breakdown.md has the main job and the peak. With 4 KiB in a closed loop of 450 connections per chain, 5, 10 and 20 chains took 122,600, 230,200 and 437,500 appends/s in one run each, which is 89% of linear.
+In the peak of 4 KiB, 14,588 of 9 million appends took over 250 ms, where the target allows 9,000. About 4,400 of those were in the first 4 s, 2,300 in the last 2 s, 2,600 around the pauses, and 3,600 around the crash.
+That run lost its stream's result. In the mixed one, a stream of 21 MB/s had a longest frame of 2.2 s, and its follower 2.9 s.
+
+**A wrong guess about the mixed peak** was that probes fed the overload. On a quarter of that cluster, counters showed 6 to 7 probes per 100 appends. Two runs of the unchanged client had a p99 of 2,108 and 134 ms, as
+the heads' steal time reached 47 and 22%. Variants with a probe delay of 50 or 100 ms, earlier moves, or no moves for congestion gave 361 to 537 ms. That noise allows no choice, so nothing changed.
+In the worst run, 7% of the appends tried a second chain, and the clients opened 18,000 further connections. A comparison needs capped links on a quiet machine.
+
+### 1,000 servers
+
+At 6c7c02c9, 333 chains took 173,000 appends/s from 19,980 connections. At 22,200 appends/s, 11 scattered machines were cut off for 20 s, and then 11 adjacent ones, each time with a registry node. No append failed, and the longest took 5 s.
+**A power loss everywhere broke P5**: see journal/fleet-restart.md. In that test with the fix, servers were also removed for a slow processor, on machines that nine servers and the host's steal time saturated. They returned by themselves.

@@ -1,0 +1,41 @@
+# Waiting clients and the restart of a fleet
+
+## Problem
+
+1,000 servers ran on 111 machines with 2 cores, three of which also ran the registry. 19,980 clients with TLS, on 37 machines, offered 22,200 appends/s.
+After a power loss everywhere, the first receipt came 20 s after the restart. A second power loss met the backlog, and **703,787 appends failed**. No receipt was lost.
+The same test had passed with 3,330 clients (journal/scale.md).
+
+Counters in the client showed 10 to 17 dials per client and second during the outage, limited by the load machines' processors. In a mock with 100 chains, one client with one append a second dialed 530 times a second.
+
+- An append left a chain whose epoch it could not get after 300 ms, outside the retry budget. So each waiting append was at another rank, with a poller of its own.
+- The search for an alternative probed the next chain at once after each refusal.
+- A new poller began at 25 ms between rounds, also if no server listened. The map's poller began anew every 3 s.
+
+After the restart each of those chains cost a handshake. The machines had no idle time, the registry got 12 to 24% of a core, and 13,000 proposals timed out on it.
+
+## Design
+
+A client that has seen three chains fail without a receipt, or has spent its retry budget on failures, assumes an outage. Its appends then wait at their first chain. One search for all of them
+probes one chain at a time, beginning with that of the last receipt. They move only to a chain whose head has answered that it takes writes. The next receipt ends the outage.
+A poller whose whole round was refused pauses for 0.4 to 1.5 s, and ends if nobody waits for it.
+
+| Build, cumulative | Dials in 20 s (mock) | Connections after the restart (mock) | On 111 machines: from the restart to the last late receipt |
+| --- | --- | --- | --- |
+| Before | 10,629 | 47 | Over 35 s, when the next power loss came; then 90 s |
+| The outage's search, and slower pollers | 156 | 8 | **23.4 s** and 7.6 s; no append failed |
+| Probes that need a handshake are half of the outage's age apart | | 5 | 8.3, 10.2 and 14.2 s, after outages of 3, 3 and 15 s; no append failed |
+
+Those times are upper bounds, from counts per second. The first row had its own machines, and the other two shared theirs. Every receipt was read back. In both the 23 s and the 14.2 s run, one registry node started after the others had a quorum, and so replaced
+itself, which left two nodes for 8 to 14 s. **The margin to P5's 15 s is small on these machines.** The backlog of the longest outage was 400,000 appends.
+
+With 12 of 20 chains down, an append took 3.1 s before, because each walked the dead chains anew. It now takes 6 ms in the mock, and 0.9 s for the first.
+
+## Not built
+
+- A limit on dials in the connection pool. If it refuses, a dead head can take every token from a member that has returned. If it queues, the stale dials all go out at the restart.
+- Slower handshakes on a server without an epoch. The nine servers of a machine used only 0.7 cores together. The packets cost as much in the tunnel.
+
+## Costs
+
+While no chain takes writes, a client finds the first that does more slowly: one chain per 1.5 s, or per 4 s if the servers listen. Its first chain is watched throughout. A restarted server is noticed up to 1.9 s later instead of 1.25 s.
