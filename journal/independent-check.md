@@ -52,7 +52,7 @@ disks, overload and slow links, and the [sixth](#sixth-round) log reuse, handove
 | No crash, halt or data race | Process liveness and logs | None seen |
 | Names, flags, JSON, error words, status codes, limits | About 300 assertions; `demo` once | **Bug 3** |
 
-Not exercised in this round: partitions, power loss, full disks, token scopes, most admin commands, memory bounds and speed.
+Not exercised in this check: partitions, power loss, full disks, token scopes, most admin commands, memory bounds and speed.
 
 ## Bugs
 
@@ -298,7 +298,7 @@ All were fixed before 32c85a8, except the last. The runs found 1 to 4, and revie
 | A lost chain over HTTP; damage to an empty catalog table; a listener's port; the edited mutants | Yes |
 | Simulation: damage to a restored copy before its directory is synced also makes the old copy's deletion fail | The harness was wrong: the bit flipped after the server had verified the copy. Slightly narrower: those batches are exempt from the deletion invariant until the process restarts. The run must still recover them. Accepted |
 
-Not exercised in this round: `cat --follow`, token scopes, adding a chain, replacing a running server, and XFS.
+Not exercised in this check: `cat --follow`, token scopes, adding a chain, replacing a running server, and XFS.
 
 ## Fourth round
 
