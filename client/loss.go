@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
@@ -84,11 +85,15 @@ func (c *Client) ListLosses(ctx context.Context, chain int) (*Losses, error) {
 	return losses, ctx.Err()
 }
 
+// lossStepTimeout is added to Config.Timeout, since a server works for a second on each step, and then finishes its batch.
+const lossStepTimeout = 10 * time.Second
+
 // fetchLosses returns one server's lost records, and by epoch the log ranges that it cannot identify.
 func (c *Client) fetchLosses(ctx context.Context, address string) (records []protocol.LostRecord, unidentified map[uint64]rangeset.Set, err error) {
 	unidentified = map[uint64]rangeset.Set{}
 	for step := (protocol.LossResponse{}); !step.IsDone; {
 		o := c.startOperation(ctx)
+		o.extendDeadline(o.deadline, lossStepTimeout)
 		body, err := o.callServer(address, protocol.TypeLosses, transport.EncodeJSON(protocol.LossRequest{Cursor: step.Next}), nil, o.deadline)
 		if err != nil {
 			return nil, nil, err

@@ -281,6 +281,8 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		response, err = s.serveRead(request.Body.Bytes)
 	case protocol.TypeWatch:
 		err = protocol.Errorf(ErrInvalidArgument, "the mock refuses a subscription, as release 2f5e6884 does")
+	case protocol.TypeLosses:
+		response = transport.EncodeJSON(protocol.LossResponse{IsDone: true})
 	case protocol.TypeList:
 		response, err = s.serveList(request)
 	}
@@ -416,6 +418,9 @@ func (s *mockServer) serveRead(body []byte) ([]byte, error) {
 	var read protocol.ReadRequest
 	if err := cmp.Or(read.Decode(body), s.checkEpoch(read.Epoch, s.chain.projection.Tail())); err != nil {
 		return nil, err
+	}
+	if read.Mode == protocol.ReadRanges {
+		return nil, protocol.Errorf(ErrInvalidArgument, "the mock refuses several ranges, as release 2f5e6884 does")
 	}
 	var data []byte
 	if read.Mode == protocol.ReadManifest {
