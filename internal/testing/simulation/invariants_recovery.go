@@ -58,9 +58,9 @@ func (s *simulation) listAppendChains(o *history.Operation) []uint32 {
 	return chains
 }
 
-// mayViolateRecovery reports whether the append o needed a halted chain, or has ended by the proof deadline of a chain that it needed.
+// mayViolateRecovery reports whether the append o needed a halted chain, repeats a keyed one of a lost batch, or has ended by the proof deadline of a chain that it needed.
 func (s *simulation) mayViolateRecovery(o *history.Operation) bool {
-	if len(s.registry.haltedChains) == len(s.registry.clusterMap.Chains) {
+	if len(s.registry.haltedChains) == len(s.registry.clusterMap.Chains) || o.Key != "" && s.needsLostRecord(o) {
 		return true
 	}
 	return (o.Key != "" || o.IsPinned) && slices.ContainsFunc(s.listAppendChains(o), func(chain uint32) bool {

@@ -78,6 +78,11 @@ func (s *simulation) declareMarkedLosses() (err error) {
 	return err
 }
 
+// hasUndeclaredLossSince reports whether a listing that began at the history's startTime may have needed a declaration.
+func (s *simulation) hasUndeclaredLossSince(startTime int64) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.markedLosses)), func(loss *markedLoss) bool { return startTime <= loss.proofDeadline })
+}
+
 // countBytes accepts a nil loss.
 func (l *markedLoss) countBytes() (lostBytes uint64) {
 	if l != nil {

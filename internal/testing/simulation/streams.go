@@ -363,11 +363,12 @@ func (s *simulation) checkStreamsEnded() error {
 
 // checkStreams follows the recovery. Each spool must be empty by then, so all its frames are readable.
 func (s *simulation) checkStreams(auditor *clientHost) error {
+	hasWaiver := len(s.markedLosses) > 0 || slices.ContainsFunc(s.registry.clusterMap.Chains, func(c cluster.Chain) bool { return len(c.WaivedEpochs) > 0 })
 	for _, i := range s.streams.instruments {
 		ctx := context.Background()
 		err := cmp.Or(s.resumeFollower(ctx, auditor.client, i), s.readFrames(ctx, auditor.client, i, &frameChecker{}, &client.Position{}))
-		if client.HasUnidentifiedLoss(err) && slices.ContainsFunc(s.registry.clusterMap.Chains, func(c cluster.Chain) bool { return len(c.WaivedEpochs) > 0 }) {
-			// No waived end had a receipt, so every acknowledged frame precedes the gap at which this read may fail.
+		if client.HasUnidentifiedLoss(err) && hasWaiver {
+			// No waived end or batch had a receipt, so every acknowledged frame precedes the gap at which this read may fail.
 			s.counters["stream: read after a waiver"]++
 			checker := &frameChecker{}
 			if err = s.readFrames(ctx, auditor.client, i, checker, &client.Position{}, client.AllowIncomplete()); client.HasUnidentifiedLoss(err) {

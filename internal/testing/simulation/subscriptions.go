@@ -59,9 +59,11 @@ func (s *simulation) resumeObjectWatch(store *client.Client, duration time.Durat
 	if err := json.Unmarshal(e.position, &position); err != nil {
 		s.failf("%w", err)
 	}
+	startTime := s.control.Now().UnixNano()
 	for event, err := range store.WatchObjects(ctx, eventPrefix, client.WatchConfig{Start: &position}) {
 		if err != nil {
-			if !errors.Is(err, context.Canceled) && !errors.Is(err, client.ErrUnavailable) {
+			isAwaitingWaiver := errors.Is(err, client.ErrDataLost) && s.hasUndeclaredLossSince(startTime)
+			if !errors.Is(err, context.Canceled) && !errors.Is(err, client.ErrUnavailable) && !isAwaitingWaiver {
 				s.failf("the subscriber to %s fails: %w", eventPrefix, err)
 			}
 			break
