@@ -12,6 +12,9 @@ var _ = registerMutants([]mutant{
 	{"R1", "An HTTP write ignores its query", uploadTest, []edit{
 		{"gateway/httpapi/routes.go", "accepted == nil && route.permission == access.Write", "false"},
 	}},
+	{"access", "An S3 error lacks the header of a configured origin", testID{"test/s3", "TestConfiguredOriginReadsErrors"}, []edit{
+		{"gateway/s3api/errors.go", `"Access-Control-Allow-Origin", `, ""},
+	}},
 	{"access", "An expired token continues an HTTP transfer", testID{"internal/gateway/httpapi", "TestExpiryEndsRunningDownload"}, []edit{
 		{"gateway/frontend/authorization.go", "CheckExpiry(time.Now())", "CheckExpiry(time.Time{})"},
 	}},

@@ -39,11 +39,17 @@ type caller struct {
 // startCluster returns an admin of a new cluster.
 func startCluster(t *testing.T, isSecure bool) caller {
 	t.Helper()
-	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1, Secure: isSecure, S3: true})
+	return startConfiguredCluster(t, localcluster.Config{Secure: isSecure})
+}
+
+func startConfiguredCluster(t *testing.T, config localcluster.Config) caller {
+	t.Helper()
+	config.RegistryNodes, config.S3 = 1, true
+	cluster := clustertest.StartHTTP(t, config)
 	c := caller{cluster: cluster, transport: &http.Transport{TLSClientConfig: cluster.ClientConfig().TLS, DisableCompression: true}}
 	t.Cleanup(c.transport.CloseIdleConnections)
 	c.credentials = security.S3Credentials{AccessKeyID: "any", SecretAccessKey: "any"}
-	if isSecure {
+	if config.Secure {
 		c.credentials = cluster.IssueS3Credentials(t, cluster.ClientConfig().Token)
 	}
 	return c

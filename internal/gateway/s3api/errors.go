@@ -81,7 +81,10 @@ var answerByCode = map[protocol.Code]errorAnswer{
 }
 
 // keptErrorHeaders do not describe the object that an error replaces.
-var keptErrorHeaders = []string{"Connection", "Content-Security-Policy", "Cross-Origin-Resource-Policy", "X-Content-Type-Options"}
+var keptErrorHeaders = []string{
+	"Connection", "Content-Security-Policy", "Cross-Origin-Resource-Policy", "X-Content-Type-Options",
+	"Access-Control-Allow-Origin", "Access-Control-Expose-Headers", "Vary",
+}
 
 type errorDocument struct {
 	XMLName xml.Name `xml:"Error"`
