@@ -19,6 +19,15 @@ var _ = registerMutants([]mutant{
 	{"R7", "A member reports absence at its own watermark", nameScript("TestR7MemberDoesNotDenyWhatTheTailMayHaveReturned"), []edit{
 		{"server/lookup/current.go", "if exposedEnd <= view.FindReadWatermark() {", "if true {"},
 	}},
+	{"R7", "The head of two members with marks lists at its own watermark", nameScript("TestR7NoAnswerGoesBackwardBetweenTwoMembers"), []edit{
+		{"server/epoch/visibility.go", "case v.sharesWatermarks():", "case v.Projection.HasMarks():"},
+	}},
+	{"R7", "A member relies on the answer of a restarted head", nameScript("TestR7MiddleDoesNotDenyWhatARestartedHeadHasForgotten"), []edit{
+		{"server/epoch/visibility.go", "!hasWatermark || ", ""},
+	}},
+	{"Upgrade", "Several ranges fail at a server of 2f5e6884", testID{"client", "TestReadRangesReadsSinglyFromAServerThatRefusesSeveral"}, []edit{
+		{"../client/ranges.go", "len(group) == 1 ||", "true ||"},
+	}},
 	{"R7", "A member lists at its own watermark", nameScript("TestR7NoAnswerGoesBackwardBetweenMembers"), []edit{
 		{"server/tail/tail.go", "return t.Finder.FindCurrent(view, search)", "return t.Finder.(*lookup.Finder).FindResult(view, search)"},
 	}},

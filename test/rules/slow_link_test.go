@@ -16,6 +16,8 @@ const (
 	largeBlobBytes         = 4 << 20
 	// A medium blob commits within the timeout of a commit, and two do not.
 	mediumBlobBytes = 1536 << 10
+	// Both medium blobs reach the head within arrivalDelay.
+	arrivalDelay = 50 * time.Millisecond
 )
 
 // startSlowAppend sends a large append, and limits the links of machines once that has reached the head.
@@ -46,10 +48,11 @@ func (s *script) runAtNextBatch(action func()) {
 
 func (*script) limitWholeLink(member *machine) { limitLinks(member) }
 
-// limitReplication lets requests reach the head at full speed, so that one batch waits for the other.
+// limitReplication lets requests reach the head at full speed for arrivalDelay, so that one batch waits for the other.
 func (s *script) limitReplication(member *machine) {
 	if member == s.findHead() {
 		member.host.EgressBytesPerSecond = slowLinkBytesPerSecond
+		s.scheduler.After(arrivalDelay, func() { limitLinks(member) })
 	} else {
 		limitLinks(member)
 	}
