@@ -3,10 +3,10 @@ package pack
 import (
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"io"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )

@@ -4,13 +4,13 @@ package link
 // So a member sends all but its smallest batches over several lanes. See journal/lanes.md and journal/striped-links.md.
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )

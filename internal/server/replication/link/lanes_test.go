@@ -1,13 +1,13 @@
 package link
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
 )
 
 func TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy(t *testing.T) {

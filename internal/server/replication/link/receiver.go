@@ -3,12 +3,12 @@ package link
 import (
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
