@@ -280,7 +280,7 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 	case protocol.TypeRead:
 		response, err = s.serveRead(request.Body.Bytes)
 	case protocol.TypeWatch:
-		err = protocol.Errorf(ErrInvalidArgument, "the mock refuses a subscription, as release 2f5e6884 does")
+		err = protocol.Errorf(ErrInvalidArgument, "the mock refuses a subscription, as v0.5 does")
 	case protocol.TypeLosses:
 		response = transport.EncodeJSON(protocol.LossResponse{IsDone: true})
 	case protocol.TypeList:
@@ -420,7 +420,7 @@ func (s *mockServer) serveRead(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	if read.Mode == protocol.ReadRanges {
-		return nil, protocol.Errorf(ErrInvalidArgument, "the mock refuses several ranges, as release 2f5e6884 does")
+		return nil, protocol.Errorf(ErrInvalidArgument, "the mock refuses several ranges, as v0.5 does")
 	}
 	var data []byte
 	if read.Mode == protocol.ReadManifest {
