@@ -53,7 +53,7 @@ var avoidanceRules = [...]struct {
 	causeOverload: {200 * time.Millisecond, false},
 	causeFull:     {5 * time.Second, true},
 	// A chain takes about that long to remove a slow member.
-	causeLatency: {4 * time.Second, false},
+	causeLatency: {4 * time.Second, true},
 }
 
 // router holds the state behind one client's placement decisions. It is safe for
@@ -303,7 +303,8 @@ func (r *router) findAvoidanceStart(chain *chainView, now time.Time) time.Time {
 func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !isAvoided(chain, now) && !avoidanceRules[cause].needsProbe && !r.budget.Withdraw(now) {
+	needsToken := cause != causeStall && cause != causeFull
+	if !isAvoided(chain, now) && needsToken && !r.budget.Withdraw(now) {
 		if cause == causeFailure {
 			r.outage.start(now)
 		}
