@@ -236,18 +236,18 @@ func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 	case state.hasFailed:
 	case state.load != nil && state.load.IsFull:
 		r.startAvoidance(chain, causeFull, now)
-	case chain.load.avoidance.cause == causeLatency && r.mayStillBeSlow(chain, now):
+	case r.mayStillBeSlow(chain, now):
 	case state.acceptsWrites() && chain.load.avoidance.needsProbe:
 		chain.load.avoidance = avoidance{}
 	}
 }
 
-// mayStillBeSlow reports whether appends should keep avoiding a chain that they have left for its latency. A starved head
+// mayStillBeSlow reports whether appends should keep avoiding a chain whose head has just answered a probe. A starved head
 // answers at once while it is idle, so only its own report counts. Once the other chains are late too, its capacity is needed.
 func (r *router) mayStillBeSlow(chain *chainView, now time.Time) bool {
 	a, load := &chain.load.avoidance, chain.load.probes[roleHead].load
 	isStarved := load != nil && load.IsStarved && r.timers[roleHead].ProbeDelay() < minLateAge
-	return isStarved || now.Sub(a.startTime).Abs() < a.minInterval/2
+	return isStarved || a.cause == causeLatency && now.Sub(a.startTime).Abs() < a.minInterval/2
 }
 
 func (s *probeState) acceptsWrites() bool {

@@ -246,6 +246,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	r.budget.Deposit()
 	r.outage.recordReceipt(chain)
 	if sizeBytes < placement.LargeBlobBytes {
+		chain.load.peakLatency.discount(latency, now)
 		observePeakLatency(chain, latency, now)
 	}
 	if chain.load.avoidance.cause != causeLatency {

@@ -19,6 +19,7 @@ const (
 	minLateQueueDelay = 100 * time.Millisecond
 	// It must also have taken peakLatencyMultiple times the other chain's recent peak, since a head does not see the backlog in its sockets.
 	peakLatencyMultiple = 2
+	peakDiscountDivisor = 2
 	// A probe's answer predicts the latency for delayLifetimeMultiple times the delay that it shows, and at least for minLateAge.
 	delayLifetimeMultiple = 4
 	// latencyLifetime is how long a receipt predicts the latency.
@@ -40,6 +41,13 @@ func (p *latencyPeak) measure(now time.Time) time.Duration {
 func (p *latencyPeak) observe(latency time.Duration, now time.Time) {
 	if latency >= p.measure(now) {
 		*p = latencyPeak{latency, now}
+	}
+}
+
+// discount lowers the peak after a write that was sent later has had a far lower latency. Unlike a probe, that has passed every queue.
+func (p *latencyPeak) discount(latency time.Duration, now time.Time) {
+	if lowered := p.measure(now) / peakDiscountDivisor; latency < lowered && latency < now.Sub(p.time) {
+		*p = latencyPeak{lowered, now.Add(-latency)}
 	}
 }
 
