@@ -79,7 +79,9 @@ type scrubber struct {
 }
 
 func (s *scrubber) run() {
-	for s.Runtime.Sleep(scrubPassDelay / 3); !s.Runtime.IsStopped(); {
+	// The servers of a host start together, and their simultaneous first steps would delay every append.
+	startDelay := scrubPassDelay/3 - time.Duration(s.Runtime.Uint64()%uint64(scrubPassDelay/6))
+	for s.Runtime.Sleep(startDelay); !s.Runtime.IsStopped(); {
 		s.Runtime.Sleep(s.runStep())
 	}
 }
