@@ -181,3 +181,40 @@ func TestWriteStatesItsStartOnlyOnceEveryServerReadsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAppendsReturnToASlowChainOnlyOnceItsHeadIsNotStarved(t *testing.T) {
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		home := m.warmUp(c)
+		appendFor := func(duration time.Duration) (chain int) {
+			for end := m.scheduler.Now() + duration; m.scheduler.Now() < end; m.scheduler.Sleep(100 * time.Millisecond) {
+				chain, _ = m.appendText(c, "camera", "frame")
+			}
+			return chain
+		}
+		m.slowDown(home, 1500*time.Millisecond)
+		m.chains[home].load = &protocol.Load{IsStarved: true}
+		writeCount := len(m.chains[home].writes)
+		appendFor(20 * time.Second)
+		if actual := len(m.chains[home].writes) - writeCount; actual > 1 {
+			t.Errorf("%d appends tried the starved head, expected at most 1", actual)
+		}
+		m.slowDown(home, 0)
+		if actual := appendFor(10 * time.Second); actual != home {
+			t.Errorf("chain after the recovery = %d, expected %d", actual, home)
+		}
+	})
+}
+
+func TestQuickReceiptsEndTheDelayOfMovesToAChain(t *testing.T) {
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.warmUp(c)
+		peak := &c.topology.findChain(0).load.peakLatency
+		peak.observe(2*time.Second, m.process.Now())
+		for range 5 {
+			m.appendText(c, "camera", "frame")
+		}
+		if actual, limit := peak.measure(m.process.Now()), minLateAge/peakLatencyMultiple; actual > limit {
+			t.Errorf("peak latency = %v, expected at most %v", actual, limit)
+		}
+	})
+}

@@ -86,7 +86,8 @@ func (t *ProbeTimer) ObserveResponse(sizeBytes int, latency time.Duration) {
 	case latency > total:
 		t.meanLatency += (min(latency, 2*total) - t.meanLatency) / 4
 	default:
-		t.meanLatency += (latency - t.meanLatency) / 8
+		// The first responses replace the estimate of ObserveDiscovery, which may include the start of a server.
+		t.meanLatency += (latency - t.meanLatency) / time.Duration(min(t.responseCount, warmUpCount))
 	}
 }
 

@@ -40,3 +40,12 @@ func TestRepeatedPausesKeepTheSilenceTimeoutShort(t *testing.T) {
 		t.Errorf("silence timeout = %v, expected %v", actual, expected)
 	}
 }
+
+func TestFirstResponseReplacesASlowDiscovery(t *testing.T) {
+	var timer ProbeTimer
+	timer.ObserveDiscovery(time.Second)
+	timer.ObserveResponse(1, 20*time.Millisecond)
+	if actual, expected := timer.ProbeDelay(), latencyMultiple*20*time.Millisecond; actual != expected {
+		t.Errorf("probe delay = %v, expected %v", actual, expected)
+	}
+}
