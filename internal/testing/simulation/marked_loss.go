@@ -98,7 +98,9 @@ func (s *simulation) needsLostRecord(o *history.Operation) bool {
 	for receipt, batches := range s.records.byReceipt {
 		isOverlapping := o.Kind != history.KindRead && o.Kind != history.KindWrite || receipt.offset < o.Offset+o.Length && o.Offset < receipt.offset+receipt.length
 		isRetry := o.Kind == history.KindAppend && receipt.checksum == o.Checksum
-		if (receipt.name == o.Name && isOverlapping || isRetry) && slices.ContainsFunc(batches, s.isMarkedLoss) {
+		prefix, _ := record.SplitFileName(receipt.name)
+		isCat := o.Kind == history.KindCat && prefix == o.Name
+		if (receipt.name == o.Name && isOverlapping || isRetry || isCat) && slices.ContainsFunc(batches, s.isMarkedLoss) {
 			return true
 		}
 	}
