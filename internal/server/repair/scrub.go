@@ -79,9 +79,7 @@ type scrubber struct {
 }
 
 func (s *scrubber) run() {
-	// The servers of a host start together, and their simultaneous first steps would delay every append.
-	startDelay := scrubPassDelay/3 - time.Duration(s.Runtime.Uint64()%uint64(scrubPassDelay/6))
-	for s.Runtime.Sleep(startDelay); !s.Runtime.IsStopped(); {
+	for s.Runtime.Sleep(scrubPassDelay / 3); !s.Runtime.IsStopped(); {
 		s.Runtime.Sleep(s.runStep())
 	}
 }
