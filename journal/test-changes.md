@@ -135,3 +135,22 @@ These had become weaker with the persist marks and the mirror, and are restored:
 | Probes after the faults | A client with an older map probed another chain | The receipt must come from the probed chain |
 
 The check of R17 was [replaced](bugs/seed-unnamed-segment.md), and [three checks of a restore](mirror-acceptance.md#what-the-seeds-found) accept one more case each.
+
+A second reader, a model that wrote none of them, read the difference of every test, checker, script and mutant. No seed was removed, and no limit was raised. It restored these:
+
+| Test | What had happened | Now |
+| --- | --- | --- |
+| Three scripts of R7 in which a member must wait | They ran only without marks, although epochs with marks still have that wait | They also run with marks and two members, and with a restarted head among three. Each path has a mutant |
+| Two batches on a slow head | Its ingress stayed fast | The whole link is slow once both requests have arrived |
+| `ReadRanges` at a server of v0.5 | The fallback had no test | It has one, and a mutant |
+
+These accept more than before, with a reason:
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| Simulation, after a restore | A write to a lost range may get `written` if that then reads as the receipt. The waiver is repeated once after a late upload. A gap's length counts as a watermark | [Late uploads](mirror-acceptance.md#what-the-seeds-found) |
+| Simulation, after the loss of a marked batch | `data_lost` is accepted for its records, their keys and a `cat` of their prefix, and for a subscriber until the declaration. A flagged listing may omit them unless a receipt or a read has shown them | Those runs ended at the loss before, so every check is new. Each receipt is read back |
+| Two scripts of R7, with marks | They expect `unwritten` or the data instead of `unavailable` | [Members now know the answer](member-reads.md) |
+
+The reader wrote the cases of keys, subscribers and waived streams in that second row itself, so those have had no second reader. It also added `TestSeedsWithALostMarkedBatch`, whose fault found [lost-part-1](bugs/lost-part-1.md).
+The script of K25 is skipped, not failed, if its setup fails. The other changes are as strict: they follow a signature or moved code.

@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,39 @@ func drawMarkProfile(s *scheduler.Scheduler) profile {
 	p.faultDuration = 10 * time.Second
 	p.faults = slices.Concat(markFaults, markFaults, processFaults)
 	return p
+}
+
+// markedLossFault cuts the power of a chain just after a mark, and damages its last batches. It stops at the first loss.
+var markedLossFault = fault{name: "power loss and damage below a mark", inject: func(s *simulation, target *machine) {
+	if len(s.markedLosses) > 0 {
+		return
+	}
+	s.startBurst(4)
+	target = cmp.Or(s.waitForEvent(eventMark, s.profile.maxHoldDuration), target)
+	s.Sleep(s.DrawDuration(0, 2*s.profile.maxDiskLatency))
+	s.claimServers(s.pickGroup(target, maxMachineCount), func(group []*machine) {
+		for _, m := range group {
+			s.stopServer(m, true)
+		}
+		for _, m := range slices.Concat(group, group) {
+			s.damageLastBatches(m)
+		}
+		s.restartSeparately(group)
+	})
+}}
+
+// At least a tenth of these seeds lose an unacknowledged batch, and 1 in 150 of the others.
+func TestSeedsWithALostMarkedBatch(t *testing.T) {
+	createProfile := func(s *scheduler.Scheduler) profile {
+		p := drawProfile(s)
+		for !p.isLossy || p.isBenign || p.hasOldMap || p.hasSeekLimitedLog || p.hasUpgrade {
+			p = drawProfile(s)
+		}
+		p.faultDuration = 5 * time.Second
+		p.faults = append(p.faults, slices.Repeat([]*fault{&markedLossFault}, len(p.faults))...)
+		return p
+	}
+	runSeeds(t, createProfile, *seedCount/5, []string{"mark: lost batch declared", "mark: read back after a loss"})
 }
 
 func TestMarkSeeds(t *testing.T) {
