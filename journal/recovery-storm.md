@@ -107,3 +107,19 @@ An append that did not fit its client's window waited for one round at the head,
 
 The machine's capacity varied too much between runs to time the first change by itself.
 With all three, pauses at a fixed 7,470 appends/s had a longest append of 3.5 and **5.5 s**. One at 90% of its own measured capacity, 13,243 a second, had **8.5 s** and never drained: its goodput was 75% of that capacity.
+
+## Later figures
+
+These are three runs each on a quiet 32-core machine, with TLS, after [backlog-order.md](backlog-order.md). Runs of the last three rows lasted only 1.5 to 4 s, on one chain with 4 KiB appends.
+
+| Case | Result | Target |
+| --- | --- | --- |
+| Kill of a head, 450 clients: gap, ms | 57, 85, **248** | 200 |
+| The same with 4,500 clients | 399, 250, 423 | 1,000 |
+| Pause of all at 90%, 1,800 clients: longest append, s | **7.4, 7.9, 6.6**. Beside it, 8e288490: 7.1, 8.5, 6.2 | 5 |
+| 19,000 connections, as a share of the rate with 512 | **72, 70, 77%** of 130,000 to 139,000/s | 90% |
+| Three times that rate offered | **43, 45, 48%**; none failed | 90% |
+| A quiet token's p99 beside one that floods at 230,000/s | **4.4, 4.3, 4.1** times: 16 to 18 ms against 4 | 2 |
+
+In the first second after the pause, a head spends half of its time reading the backlog from its sockets, a tenth on probes and a twentieth on handshakes. All those clients share one token, so the order among tokens cannot help there.
+At three times the rate, one process holds 100,000 waiting calls. Whether that process or the servers limit the goodput was not established.

@@ -78,3 +78,26 @@ A test now also reports the CPU time that the process got. A peer that is itself
 | Do not divide by the processors | A head that is stopped 90% of the time and has 8 cores measures 0.8, and stays |
 | Read the cgroup's quota | It misses shared cores |
 | Peers test all their processors | That takes the shared cores from the saturated head |
+
+## Returning to a slow chain
+
+With a slow head, the late appends were of two kinds. Clients returned after 4 s, or after 250 ms if they had taken the head for silent, and each got stuck again.
+And a hiccup of 400 ms on the healthy chain blocked the move for over a second, although that chain's receipts took 10 ms.
+A client now returns only once the head's probe no longer reports starvation, unless its other chains are late too. A quick receipt halves a chain's peak. The two were timed only together.
+
+These are the slowest plain appends on a quiet 32-core machine, with TLS, 3 chains, 450 clients and the fault at a head. The cases ran side by side, three times each. Bold figures miss 1 s.
+
+| Nine servers on | Version | Slow, s | Pause of 2 s, s | Silent, s |
+| --- | --- | --- | --- | --- |
+| One core, 3,000 appends/s | 8e288490 | **4.3, 2.8, 3.0** | 0.65, 0.92, 0.56 | **1.7, 1.3**, 0.53 |
+| | Now | **1.8, 2.6, 1.9** | 0.52, **1.07**, 0.64 | 0.37, 0.37, 0.46 |
+| Three cores, 9,000 appends/s | Now | 0.48, 0.24, 0.49 | 0.13, 0.11, 0.08 | |
+| Two cores, 5,000 appends/s, a failure timeout of 300 ms | Now | 0.41, 0.52, 0.27 | 0.80, 0.48, 0.25 | 0.27, 0.19, 0.09 |
+| The same, keyed appends | Now | **1.001**, 0.60, 0.67 | 0.38, 0.44, 0.35 | 0.38, 0.38, 0.25 |
+
+That machine could not cut a link, and the silent runs ended before their read-back for the same reason. On two shared cores at 3,500 appends/s, single runs took 0.33 s with a cut-off head, 0.20 s with a silent one
+and 0.44 s during a repair, and every receipt was read back.
+
+**What remains on one core.** 3,000 appends/s are 60% of its closed-loop rate, but keep it 75 to 99% busy, because an open loop has smaller batches and the other request kinds keep their rate.
+The slow head then gets a third of what its peers get, so it is often not removed, and the healthy chains stall for 0.5 s at times.
+One such stall follows the start of all scrubbers at the same moment. "Start the scrubbers of a host at different times" was reverted unmeasured, since a test depends on that time.

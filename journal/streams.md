@@ -107,6 +107,7 @@ With its workload restored, 23 of 1,200 seeds failed, with up to 1.9 s.
 | Cause | Fix |
 | --- | --- |
 | The wait for the first cluster map counted as a latency, so a client probed after up to 1.6 s. That was 21 of the 23 | Only the answered request counts |
+| That answer itself waited for a starting server | The first receipt replaces the estimate |
 | The rest of a server's pause counted as a slow answer, and repeated pauses raised the silence timeout to 0.6 s | That peak is at most 125 ms |
 | The other chain's one probe met a slow sync, and its answer stayed valid for 1 s | A stall is probed again after half of the suspicion's age |
 | The other chain's last pause counted as an overload, for up to 4 s | A stall that appends have left is no peak |

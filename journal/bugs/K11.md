@@ -67,3 +67,13 @@ The last build was a crude edit that also caused 15 epoch changes per run, so it
 
 - **Under a CPU quota, healthy heads were removed as slow**, 3 to 9 epochs per run. See [slow-members.md](../slow-members.md#a-saturated-head-is-not-slow).
 - **Equal shares let the clients' backlogs drift apart.** See [backlog-order.md](../backlog-order.md).
+
+With both fixed, on a quiet machine and beside 8e288490:
+
+| Case | 8e288490 | After |
+| --- | --- | --- |
+| `disks-2s` | Passed 3 of 3; slowest append 4.5 to 5.1 s | Passed 3 of 3; 4.4 to 4.5 s |
+| `cpu-2s` | Failed 2 of 3; 4.8 to 14.0 s | **Failed 2 of 3**; 4.5 to 5.7 s |
+
+**Still open.** In the failed runs the backlog drained at 0.1 and 0.5 of the nominal spare capacity. The goodput varied from 13,000 to 15,800 appends/s between intervals of 2 s, and 13,200 to 13,900 were offered.
+No epoch changed there in either version: the removals need cores that other work shares.

@@ -22,3 +22,5 @@ and twice, on 4 shared cores, because no server answered before a timeout.
 
 **The fix of [the recovery storm](../recovery-storm.md) does not close it.** With it, the script's slowest appends took 58.7, 13.3 and 12.8 s. In the first run, during which
 other scenarios shared the core, 2,404 appends failed. 2f5e6884 then took 8.8 and 26.4 s. In all five runs the backlog grew to the end, so the offered load exceeded the capacity.
+
+[The order of a backlog](../backlog-order.md) does not close it either: 11.2 and 40.3 s. In both runs the backlog tripled after the pause, without an epoch change.

@@ -37,3 +37,4 @@ The probe of P5 queues behind them in the same client.
 | That, with a pause three times as long after each read, or with no read beside a write | No better |
 
 None is in the product. What remains untried is in the client: a new prefix that passes the backlog of the others, and a window that grows while the chain is limited by latency.
+A window that [grows with its oldest write's wait](../backlog-order.md) was built later. All 10 seeds still fail.
