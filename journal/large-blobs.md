@@ -67,6 +67,8 @@ The last gained nothing on an SSD, whose segments must still enter the page cach
 On emulated hard disks the changes made no difference. `diskbench saturated` took 9,809 appends/s before and 9,798 after. The p99 of `no-ssd`, on a busy machine with packs of 410 MiB,
 was 814 to 1,047 ms before and 755 to 1,060 after.
 
+One stream at 252 MB/s on 2 chains and 5 busy cores, with a head or tail paused, killed or slowed: the longest frame took 116 to 445 ms, against 100 to 478 before (one run of each of the six).
+
 ## What failed
 
 Single runs, with four connections, beside 2,425 to 2,496 MB/s on 4 chains and 2,009 to 2,067 on one. The commit "Add switches to measure the costs of large blobs" has them.
