@@ -3,10 +3,6 @@ package restore
 import (
 	"fmt"
 	"iter"
-	"os"
-	"slices"
-	"strconv"
-	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -17,33 +13,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/packfile"
 )
 
-var (
-	orderMutex sync.Mutex
-	orderCond  = sync.NewCond(&orderMutex)
-	waiting    = map[pack.ID][]uint64{}
-	active     = map[pack.ID]int{}
-)
-
-func orderRead(id pack.ID, start uint64) func() {
-	limit, _ := strconv.Atoi(os.Getenv("K_ORDER"))
-	orderMutex.Lock()
-	waiting[id] = append(waiting[id], start)
-	for active[id] >= limit || slices.Min(waiting[id]) != start {
-		orderCond.Wait()
-	}
-	i := slices.Index(waiting[id], start)
-	waiting[id] = slices.Delete(waiting[id], i, i+1)
-	active[id]++
-	orderCond.Broadcast()
-	orderMutex.Unlock()
-	return func() {
-		orderMutex.Lock()
-		active[id]--
-		orderCond.Broadcast()
-		orderMutex.Unlock()
-	}
-}
-
 // ReadPack returns a range of whole blocks of a pack's file from the device, valid or not.
 // A block that is valid only in another local file of the pack comes from that file.
 func (s *Service) ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error) {
@@ -51,9 +20,6 @@ func (s *Service) ReadPack(requester diskqueue.Requester, id pack.ID, blocks ran
 	view, err := s.config.Extents.Read(requester, id.Log, id.Start, func(view extent.View) (err error) {
 		if !view.IsPack || view.Range != id.Range {
 			return extent.ErrChanged
-		}
-		if os.Getenv("K_ORDER") != "" {
-			defer orderRead(id, blocks.Start)()
 		}
 		data, err = view.Segment.ReadPackBlocks(requester, blocks)
 		return err
