@@ -17,8 +17,8 @@ const (
 	// ReceiveChunkBytes is the size of a fetch. receiveDepth chunks are fetched while another one is written.
 	ReceiveChunkBytes = 4 << 20
 	receiveDepth      = 3
-	// A power loss costs a transfer at most receiveSyncBytes.
-	receiveSyncBytes = 256 << 20
+	// A power loss costs a transfer at most receiveSyncBytes. Each sync stalls a hard disk's transfer for about 80 ms.
+	receiveSyncBytes = 1 << 30
 )
 
 // Receive writes the blocks from the first invalid one of the file on. fetchLocal yields those of the file that it replaces.
