@@ -31,6 +31,31 @@ The flag is positive because a server of 2f5e6884 ignores the filter, and could 
 
 An earlier release refuses the new flag of an extent's row and rebuilds its catalog. It also fails to decode a described row, so it cannot misread one.
 
+## Results
+
+Shared, against the parent commit. The first three rows are from one chain with TLS and 2 million objects of 64 bytes, in three pairs of runs.
+The last four are from `BenchmarkObjects`, one store with a million objects, in three pairs with and three without an archive disk.
+
+| | Before | After |
+| --- | --- | --- |
+| The servers' CPU per listed name, µs | 14.3, 12.5, 14.7 | 2.5, 2.7, 2.2 |
+| The client's, µs | 0.9 | 0.6 to 0.75 |
+| The three servers' CPU per put, µs | 63, 61, 63 | **76, 65, 68** |
+| 1,000 names from 1,000 packs on a cold hard disk, one run | 9.1 s, measured earlier | 4 ms |
+| Catalog bytes per object | 23 | **70** |
+| CPU to list the latest 100 objects, which are in RAM | 9 to 11 s, a whole listing | 0.4 to 0.5 ms |
+| The latest 100,000 | The same | 90 to 200 ms |
+| 100 from the middle | The same | **190 to 230 ms** |
+
+In a profile, half of a put's added cost is the head's lookup of the new name, whose blocks miss the cache more often. The rest is the insertion and the compactions, about 1 µs each per server.
+The last row scans a whole extent at 1.5 µs per row. With one random name per directory it took 600 ms, because every block then has a row of that extent.
+
+## Not built
+
+- A Bloom filter of names would save the head most of that lookup. By arithmetic, the filters of 50 million names exceed the cache, and a miss would read 300 KB instead of 4.
+- Times for parts of an extent. A pack's keys do not show the order of arrival, so they would help only segments.
+- A listing by time of one directory level still transfers every selected object below it.
+
 ## Wrong guesses
 
 - **Pebble can keep the lowest and highest time of each block.** It passes no values to a block property collector. A time in the key would have to be known to delete the row.

@@ -81,6 +81,26 @@ Single runs on the quiet 32-core machine, in MB/s:
 | One core per server | 277. The median rose from 3.7 to 4.7 ms, and the p99 from 27 to 53 |
 | Rebuild of 8 emulated hard disks | 1,021, which is **128** per disk |
 
+## Where a rebuild's time goes
+
+`diskbench archive-loss` with 2 disks per server, shared. A pack of 1 GiB needs 5.4 s on the platter, and took 7.0 to 7.7 s. The receiving disk was 78% busy, and spent a sixth of that on flushes, seeks and
+its scrubber. It idles whenever its source stalls for more than the 60 ms that three chunks cover, and between two packs. So larger packs are faster: those of 2 GiB gave 156 MB/s per disk, and the default is 4.
+
+| Packs of 1 GiB | MB/s per disk | Seeks of a source |
+| --- | --- | --- |
+| A sync every 256 MiB | 144, 143, 147 | 200 |
+| A sync every GiB (chosen), alternating with that | 153, 149, 150 | 190 |
+| Also 6 chunks in flight, one run | 140 | 320 |
+| Also a source that reads them one at a time, in ascending order, one run | 159 | 120 |
+| The same with 4 chunks; with 6 and two reads at a time, one run each | 155; 137 | 120; 310 |
+
+More chunks alone are slower, because they reach the source's disk out of order. "Prototype: read the chunks of a pack in ascending order" is the fourth row. It is not in the product:
+memory limits the jobs of a server with 80 disks, and 6 chunks would leave 10 of 16.
+
+Eight disks, and packs on tmpfs, got no valid measurement: the 32-core machine's processors waited 5 to 10 s per second for their host. With 6 unordered chunks, 8 disks gave 124 MB/s each there.
+Packs on tmpfs gave 826 and 1,057 MB/s with a p99 of 4 to 7 times normal. A timeline showed that the pacer set that rate in almost every interval, and that each spike of latency lowered it. Smaller chunks did not help.
+A profile found no cost that is peculiar to packs: their checksums take 3 to 6% at either end. The admission also makes the baseline too low for up to 2 s, since that was measured with two members.
+
 ## What failed, and wrong guesses
 
 - **A timeout may drop the connection.** On the shared connection, a background fetch then failed the fill that a receipt waited for. That led to the separate connections.
