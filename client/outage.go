@@ -13,8 +13,8 @@ const (
 	// outageChainCount chains that fail without a receipt in between indicate an outage of the cluster.
 	outageChainCount = 3
 	// The probes of an outage's search are an eighth of its age apart, between minPollInterval and maxSearchInterval.
-	maxSearchInterval = 1500 * time.Millisecond
-	// Once servers listen, each new connection costs a handshake. Those are half of that age apart, up to maxConnectInterval.
+	maxSearchInterval = 400 * time.Millisecond
+	// While servers listen and form their epochs, they need their processors. New connections are then half of that age apart, up to maxConnectInterval.
 	maxConnectInterval = 4 * time.Second
 )
 
@@ -56,6 +56,16 @@ func (o *outage) start(now time.Time) {
 
 func (o *outage) isActive() bool { return !o.startTime.IsZero() }
 
+// mayBeRestarting reports whether the chain of the last probe listens, and is not known to lack members.
+func (o *outage) mayBeRestarting() bool {
+	if len(o.probedChains) == 0 {
+		return false
+	}
+	chain := o.probedChains[len(o.probedChains)-1]
+	projection := chain.projection.Load()
+	return !chain.load.probes[roleHead].hasFailed && (projection == nil || projection.IsWritable())
+}
+
 func (r *router) recordChainFailure(chain *chainView, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -84,7 +94,7 @@ func (r *router) searchChain(ranking []uint32, now time.Time, watcher platform.S
 	rank, chain := r.selectProbedChain(ranking)
 	address := r.topology.locateServer(chain, roleHead)
 	dueTime := o.probeTime
-	if count := len(o.probedChains); count > 0 && !o.probedChains[count-1].load.probes[roleHead].hasFailed && !r.topology.pool.isConnected(address) {
+	if o.mayBeRestarting() && !r.topology.pool.isConnected(address) {
 		dueTime = o.connectTime
 	}
 	// A dueTime beyond every possible interval means that the clock stepped back.

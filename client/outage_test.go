@@ -33,7 +33,7 @@ func TestRestartOfAFleetCostsFewDialsAndConnections(t *testing.T) {
 	const (
 		chainCount, appendCount                  = 100, 30
 		downTime, sealedTime                     = 20 * time.Second, 6 * time.Second
-		maxDialCount, maxConnectionCount, maxLag = 180, 6, 100 * time.Millisecond
+		maxDialCount, maxConnectionCount, maxLag = 200, 6, 100 * time.Millisecond
 	)
 	runMockWithLoad(t, chainCount, func(m *mockCluster, _ *Client) {
 		sockets := &countingNetwork{Network: m.sockets}
@@ -85,4 +85,33 @@ func TestAppendsFindTheFewChainsThatSurvive(t *testing.T) {
 			m.scheduler.Sleep(700 * time.Millisecond)
 		}
 	})
+}
+
+func TestAppendFindsTheOnlyChainThatReturns(t *testing.T) {
+	const chainCount, outageDuration, maxDelay = 20, 15 * time.Second, 9 * time.Second
+	for _, isReadOnly := range []bool{false, true} {
+		for _, rank := range []int{1, 7, 13, 19} {
+			runMockWithLoad(t, chainCount, func(m *mockCluster, c *Client) {
+				c.timeout = time.Minute
+				m.warmUp(c)
+				for id, chain := range m.chains {
+					if isReadOnly {
+						m.changeEpoch(id, 0)
+					} else {
+						chain.killServers()
+					}
+				}
+				id := m.rankChains()[rank]
+				m.scheduler.After(outageDuration, func() {
+					m.changeEpoch(id, 0, 1, 2)
+					if !isReadOnly {
+						m.startSealedServers(id)()
+					}
+				})
+				if _, latency := m.appendText(c, "camera", "frame"); latency > outageDuration+maxDelay {
+					t.Errorf("is_read_only=%t rank=%d: the receipt came %v after the return, expected at most %v", isReadOnly, rank, latency-outageDuration, maxDelay)
+				}
+			})
+		}
+	}
 }

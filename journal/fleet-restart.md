@@ -31,6 +31,9 @@ itself, which left two nodes for 8 to 14 s. **The margin to P5's 15 s is small o
 
 With 12 of 20 chains down, an append took 3.1 s before, because each walked the dead chains anew. It now takes 6 ms in the mock, and 0.9 s for the first.
 
+The search first probed one chain per 1.5 s. A tester, a model, then let one of 20 chains return, and appends took 28 s to find it, against 1 to 5 s before. At 0.4 s, and with read-only chains counted as refusals,
+the mock takes under 9 s, for about 25 more dials in 20 s.
+
 ## Not built
 
 - A limit on dials in the connection pool. If it refuses, a dead head can take every token from a member that has returned. If it queues, the stale dials all go out at the restart.
@@ -38,4 +41,4 @@ With 12 of 20 chains down, an append took 3.1 s before, because each walked the 
 
 ## Costs
 
-While no chain takes writes, a client finds the first that does more slowly: one chain per 1.5 s, or per 4 s if the servers listen. Its first chain is watched throughout. A restarted server is noticed up to 1.9 s later instead of 1.25 s.
+While no chain takes writes, a client finds the first that does more slowly: one chain per 0.4 s, or per 4 s if the servers listen and have all their members. Its first chain is watched throughout. A restarted server is noticed up to 1.9 s later instead of 1.25 s.

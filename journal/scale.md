@@ -351,7 +351,7 @@ took 60 chains on the same machines. Both are medians of 3 runs.
 One machine cannot answer these, because its servers share processors, one disk and a loopback without delay.
 
 1. On separate machines, does a chain beat NATS in throughput and latency? What does the persist mark gain? Does every receipt survive real power losses? Three servers and one load machine suffice.
-2. With 20 chains on 60 machines and 20,000 TLS clients, where does the time of the brief's peak go? Does it hold with a p99.9 under 250 ms through pauses, a crash and a repair, beside a stream and its follower? Does the throughput grow with the chains?
+2. With 20 chains on 60 machines and 20,000 TLS clients, where does the time of the archive's peak go? Does it hold with a p99.9 under 250 ms through pauses, a crash and a repair, beside a stream and its follower? Does the throughput grow with the chains?
 3. With 1,000 servers and 20,000 clients, does P5 hold after a tenth of the machines fail at once, and after a power loss everywhere?
 
 ### One chain beside NATS
@@ -384,3 +384,16 @@ In the worst run, 7% of the appends tried a second chain, and the clients opened
 
 At 6c7c02c9, 333 chains took 173,000 appends/s from 19,980 connections. At 22,200 appends/s, 11 scattered machines were cut off for 20 s, and then 11 adjacent ones, each time with a registry node. No append failed, and the longest took 5 s.
 **A power loss everywhere broke P5**: see journal/fleet-restart.md. In that test with the fix, servers were also removed for a slow processor, on machines that nine servers and the host's steal time saturated. They returned by themselves.
+
+### One machine
+
+These ran on a 32-core virtual machine with 62 GiB, at 426a8aca.
+
+**Capped links.** Each server had a network namespace, with `tbf` at 2 Gbit/s in each direction and data on tmpfs. In three alternating runs a chain with TLS took 219 to 223 MB/s of 4 KiB and 206 to 217 of mixed sizes. NATS took 240 to 243 of both.
+The head's outgoing link carries every payload, its padding and the receipts, while NATS spreads its leaders.
+
+**Unequal chains.** Five chains had links of 270 to 610 Mbit/s, and took 230 MB/s in a closed loop. 2,000 clients offered 87% of that. Every link then carried 72 to 82% of its rate, so the clients do balance. The p99 was 1.45 s,
+1.14 s without moves for congestion, and 2.07 s with earlier moves, in one run each. Those moves may be worth deleting. A first attempt was void, because tmpfs filled.
+
+**333 chains with 20,000 clients failed twice.** The servers took 17 GB and their files 11 GB. With five `bench` processes of 4,000 connections, the kernel killed some for lack of memory, and the others timed out in their first append.
+Each client has its own copy of the cluster map. A second attempt started the processes 12 s apart, and the machine stopped answering.
