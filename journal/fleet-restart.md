@@ -34,6 +34,10 @@ With 12 of 20 chains down, an append took 3.1 s before, because each walked the 
 The search first probed one chain per 1.5 s. A tester, a model, then let one of 20 chains return, and appends took 28 s to find it, against 1 to 5 s before. At 0.4 s, and with read-only chains counted as refusals,
 the mock takes under 9 s, for about 25 more dials in 20 s.
 
+That build then ran on new machines, with the same three outages. No append failed, and all 2,664,000 were read back. The backlog cleared within **15.4, 15.9** and 10.5 s, so a few appends probably missed P5.
+The two builds search at nearly the same rate during an outage of 3 s, so the machines are the likelier cause. The chains formed over 12 and 8 s, behind the registry. The independent checker ran beside that load,
+and passed P1 to P5 in 64,929 operations; its slowest probe took 10.3 s. Its first read-back was cut short by the script's timeout, and was repeated.
+
 ## Not built
 
 - A limit on dials in the connection pool. If it refuses, a dead head can take every token from a member that has returned. If it queues, the stale dials all go out at the restart.
