@@ -141,6 +141,10 @@ func (c *mirroredCluster) destroyUnderLoad(nodes ...string) {
 	c.waitForWrites(100)
 	c.Kill(nodes...)
 	stop()
+	c.eraseDisks(nodes...)
+}
+
+func (c *mirroredCluster) eraseDisks(nodes ...string) {
 	for _, name := range nodes {
 		node := c.FindNode(name)
 		for _, disk := range slices.Concat(node.Disks, node.ArchiveDisks) {
@@ -156,6 +160,16 @@ func (c *mirroredCluster) runShell(script string) string {
 		c.t.Fatalf("%s: %v\n%s", script, err, output)
 	}
 	return output
+}
+
+func (c *mirroredCluster) runUntilSuccess(arguments ...string) {
+	c.t.Helper()
+	c.WaitUntil(func() error {
+		if output, err := c.TryProgram("chainstore", arguments...); err != nil {
+			return errors.New(output)
+		}
+		return nil
+	})
 }
 
 func (c *mirroredCluster) formatAndStart(names ...string) {
@@ -210,12 +224,7 @@ func (c *mirroredCluster) finishRestore(chainIDs ...int) {
 	c.ExpectFailure("was restored from the mirror", "ls", "lab", "--timeout", "3s")
 	c.ExpectFailure("unavailable", "cat", "lab/sensor", "--timeout", "3s")
 	for _, chainID := range chainIDs {
-		c.WaitUntil(func() error {
-			if output, err := c.TryProgram("chainstore", "admin", "declare-lost", "range", fmt.Sprint(chainID), "--waive-proof"); err != nil {
-				return errors.New(output)
-			}
-			return nil
-		})
+		c.runUntilSuccess("admin", "declare-lost", "range", fmt.Sprint(chainID), "--waive-proof")
 	}
 	c.WaitUntilHealthy()
 	c.checkWrites(true)
@@ -269,13 +278,33 @@ func TestRestoreOfAReinstalledChain(t *testing.T) {
 	servers := c.listChainServers(0)
 	c.destroyUnderLoad(servers...)
 	c.formatAndStart(servers...)
-	c.WaitUntil(func() error {
-		if output, err := c.TryProgram("chainstore", buildRestoreArguments("--chain", "0", "--powered-off")...); err != nil {
-			return errors.New(output)
-		}
-		return nil
-	})
+	c.runUntilSuccess(buildRestoreArguments("--chain", "0", "--powered-off")...)
 	c.finishRestore(0)
+}
+
+func TestSyncStoresAgainWhatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	c := startMirroredCluster(t, deploymenttest.Config{})
+	servers := c.listChainServers(0)
+	c.runShell(`mkdir -p root/run && echo reads >root/run/data && touch root/run/done && echo first | chainstore append lab/log`)
+	c.Run("mirror", "wait")
+	c.killAgent()
+	syncAndCompare := func() {
+		c.Run("sync", "root", "lab/runs", "--runs", "--marker", "done", "--settle", "0s", "--state-dir", "state")
+		c.Run("sync", "root/run", "lab/files", "--assume-complete", "--settle", "0s", "--state-dir", "state")
+		c.Run("compare", "root/run", "lab/runs/run")
+		c.Run("compare", "root/run", "lab/files")
+	}
+	syncAndCompare()
+	c.Kill(servers...)
+	c.eraseDisks(servers...)
+	c.formatAndStart(servers...)
+	c.runUntilSuccess(buildRestoreArguments("--chain", "0", "--powered-off")...)
+	c.startAgent()
+	c.runUntilSuccess("admin", "declare-lost", "range", "0", "--waive-proof")
+	c.WaitUntilHealthy()
+	c.ExpectFailure("not found", "get", "lab/runs/run/data", "copy")
+	syncAndCompare()
 }
 
 func TestRestoreOfASite(t *testing.T) {

@@ -62,12 +62,13 @@ type index struct {
 	members map[fingerprint]struct{}
 }
 
-func openIndex(path string) (*index, error) {
+// openIndex ignores the entries that were added under another result of fetchLossDigest.
+func openIndex(path, losses string) (*index, error) {
 	file, err := transfer.OpenStateFile(path)
 	if err != nil {
 		return nil, err
 	}
-	x := &index{scope: path, file: file, members: map[fingerprint]struct{}{}}
+	x := &index{scope: path + losses, file: file, members: map[fingerprint]struct{}{}}
 	var member fingerprint
 	reader := bufio.NewReader(file)
 	for sizeBytes := int64(0); ; sizeBytes += int64(len(member)) {

@@ -3,13 +3,14 @@ package ingest
 // This file makes one attempt to store a run of SyncRuns.
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -77,13 +78,16 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	start := time.Now()
 	files, err := computeTreeDigest(ctx, config)
 	attempt.scanDuration = time.Since(start)
-	if attempt.isUnchanged = err == nil && files == run.files; attempt.isUnchanged {
+	losses, lossErr := s.losses.fetchDigest(ctx, s.Copier.Client)
+	// An outage does not revoke the previous result.
+	if attempt.isUnchanged = err == nil && files == run.files && (lossErr != nil || losses == run.losses); attempt.isUnchanged {
 		return
 	}
 	result := RunResult{Path: run.path, Name: config.Name}
-	if err == nil {
-		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, files)
+	if err = cmp.Or(err, lossErr); err == nil {
+		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, files, losses)
 	}
+	run.losses = losses
 	run.files = fingerprint{}
 	switch {
 	case err == nil:
@@ -103,9 +107,9 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	attempt.result = result
 }
 
-// syncUnlessRecorded is Sync, unless the state directory has files as the digest of the stored run.
+// syncUnlessRecorded is Sync, unless the state directory has files as the digest of the stored run, and losses as that of the cluster.
 // The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
-func syncUnlessRecorded(ctx context.Context, config SyncConfig, files fingerprint) (Status, Summary, error) {
+func syncUnlessRecorded(ctx context.Context, config SyncConfig, files fingerprint, losses string) (Status, Summary, error) {
 	if config.IsDryRun {
 		summary, err := Sync(ctx, config)
 		return StatusPlanned, summary, err
@@ -114,14 +118,14 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, files fingerprin
 	if err != nil {
 		return StatusFailed, Summary{}, err
 	}
-	if recorded, err := os.ReadFile(recordPath); err == nil && bytes.Equal(recorded, files[:]) {
+	if recorded, err := os.ReadFile(recordPath); err == nil && string(recorded) == string(files[:])+losses {
 		return StatusEqual, Summary{Counts: map[Status]int64{}, storedFiles: files}, nil
 	}
 	summary, err := Sync(ctx, config)
 	if err != nil {
 		return StatusFailed, summary, err
 	}
-	if err := transfer.CreateStateFile(recordPath, bytes.NewReader(summary.storedFiles[:])); err != nil {
+	if err := transfer.CreateStateFile(recordPath, strings.NewReader(string(summary.storedFiles[:])+losses)); err != nil {
 		config.OnNotice(fmt.Sprintf("cannot record that it is stored, so the next start will compare it again: %v", err))
 	}
 	return StatusStored, summary, nil

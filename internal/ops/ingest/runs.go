@@ -38,14 +38,14 @@ type RunResult struct {
 	// Path is relative to the root, with slashes.
 	Path string `json:"run"`
 	Name string `json:"name"`
-	// Status is StatusEqual for a run that has not changed since this state directory recorded it as stored.
+	// Status is StatusEqual for a run that has not changed since this state directory recorded it as stored, if no loss was declared since.
 	Status Status `json:"status"`
 	Summary
 	// Err says why the run is waiting or has failed.
 	Err error `json:"-"`
 }
 
-// trackedRun is a run directory. While attempt is set, only its task uses files and problems.
+// trackedRun is a run directory. While attempt is set, only its task uses files, losses and problems.
 type trackedRun struct {
 	path string
 	info fs.FileInfo
@@ -60,8 +60,9 @@ type trackedRun struct {
 	result     RunResult
 	dueTime    time.Time
 	retryDelay time.Duration
-	// files is the digest of the tree for which result is final, or zero.
-	files fingerprint
+	// files is the digest of the tree for which result is final, or zero. losses is the cluster's digest from before that result.
+	files  fingerprint
+	losses string
 	// problems has the last reported error of each file.
 	problems map[string]string
 }
@@ -87,6 +88,7 @@ type runScheduler struct {
 	runs     map[string]*trackedRun
 	nextRank int
 	finished chan *runAttempt
+	losses   lossCache
 	// reportMutex serializes OnResult and OnRunResult.
 	reportMutex sync.Mutex
 }

@@ -201,7 +201,14 @@ func (s *syncer) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.index, err = openIndex(path); err != nil {
+	// With a marker, each name is checked again before it is bound.
+	var losses string
+	if s.gate == nil {
+		if losses, err = fetchLossDigest(ctx, s.Copier.Client); err != nil {
+			return err
+		}
+	}
+	if s.index, err = openIndex(path, losses); err != nil {
 		return fmt.Errorf("%w; give --state-dir a writable directory", err)
 	}
 	return nil
