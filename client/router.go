@@ -351,11 +351,19 @@ func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time
 	var unusable []*chainView
 	for index := 0; index < len(ranking) && probeLimit > 0; index++ {
 		chain := r.topology.findChain(ranking[index])
-		if isExcluded(index) || r.describeChain(chain, now).IsImpaired {
+		if isExcluded(index) {
 			continue
 		}
 		state := &chain.load.probes[roleHead]
 		address := r.topology.locateServer(chain, roleHead)
+		if r.describeChain(chain, now).IsImpaired {
+			// The next regular probe of a chain that was slow may be seconds away.
+			if chain.load.avoidance.cause == causeLatency && isAvoided(chain, now) && state.sendTime.Before(suspicionStart) {
+				r.probeServer(chain, roleHead, address)
+				state.addWatcher(watcher)
+			}
+			continue
+		}
 		lifetime := alternativeLifetime
 		if state.load != nil && state.load.IsStalled {
 			// Most stalls are one slow sync.

@@ -218,3 +218,17 @@ func TestQuickReceiptsEndTheDelayOfMovesToAChain(t *testing.T) {
 		}
 	})
 }
+
+func TestAppendLeavesAPausedHeadForAChainThatHasRecoveredFromSlowness(t *testing.T) {
+	const maxLatency = 200 * time.Millisecond
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		home := m.warmUp(c)
+		c.router.avoidChain(c.topology.findChain(uint32(home)), causeLatency, m.process.Now())
+		m.warmUp(c)
+		m.scheduler.Sleep(avoidanceRules[causeLatency].duration / 2)
+		m.chains[1-home].servers[0].process.SetPaused(true)
+		if chain, latency := m.appendText(c, "camera", "frame"); chain != home || latency > maxLatency {
+			t.Errorf("chain=%d latency=%v, expected chain %d within %v", chain, latency, home, maxLatency)
+		}
+	})
+}

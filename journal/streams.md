@@ -112,8 +112,11 @@ With its workload restored, 23 of 1,200 seeds failed, with up to 1.9 s.
 | The other chain's one probe met a slow sync, and its answer stayed valid for 1 s | A stall is probed again after half of the suspicion's age |
 | The other chain's last pause counted as an overload, for up to 4 s | A stall that appends have left is no peak |
 | A head's queue of 150 ms stopped the probes for 300 ms, just before it reported its stall | The backoff starts from zero at 150 ms |
+| The only other chain was still avoided for an earlier latency, and its next probe was seconds away | A search for an alternative probes it |
 | A follower's scan listed no chunk until every chain had listed its files | It scans each chain by itself |
 | A read waited for a paused member for three times the tail's last pause | It also counts that member's own latency |
+
+The last sample, of 1,200 new seeds, had one failure: the avoided chain. That seed passes with its fix, and the sample was not repeated.
 
 ## With subscriptions, on the quiet machine
 
