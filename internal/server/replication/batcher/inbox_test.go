@@ -99,7 +99,7 @@ func TestWaitForSubmittedCoversTheInbox(t *testing.T) {
 		}()
 		synctest.Wait()
 		if hasReturned.Load() {
-			t.Error("WaitForSubmitted has returned, expected it to wait for the commit")
+			t.Fatal("WaitForSubmitted has returned, expected it to wait for the commit")
 		}
 		builder := newBuilder(b)
 		builder.buildBatch(b.smallWrites.takeBatch(nil), &b.smallWrites)
