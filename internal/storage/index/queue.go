@@ -22,15 +22,16 @@ type batchRecords struct {
 func selectRecords(b *batch.Batch) batchRecords { return batchRecords{b.Header, b.Range(), b.Entries} }
 
 // batchQueue holds the batches that a Builder has accepted but not indexed.
-// Lock order: drainMutex, and then mutex or Builder.mutex.
+// Its mutex is never held together with Builder.mutex.
 type batchQueue struct {
-	// drainMutex is held from the removal of batches until they are indexed.
-	drainMutex sync.Mutex
-	// unindexedCount includes the batches that were removed, until they are indexed.
-	unindexedCount atomic.Int64
+	// These count batches. They change with mutex held.
+	enqueuedCount, indexedCount atomic.Int64
 
 	// mutex guards the fields below.
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// drained is nil, or is closed when the task that has removed batches has indexed them. Its waiters all resume at once,
+	// whereas those of a mutex would wake each other in turn. No task blocks while it indexes, so none waits in the simulation.
+	drained chan struct{}
 	batches []batchRecords
 	// weight is the number of batches and records since the latest removal, or since Enqueue reported them as due.
 	weight int
@@ -41,9 +42,9 @@ type batchQueue struct {
 func (b *Builder) Enqueue(next *batch.Batch) (isDue bool) {
 	b.recordCount.Add(int64(len(next.Entries)))
 	q := &b.queue
-	q.unindexedCount.Add(1)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.enqueuedCount.Add(1)
 	q.batches = append(q.batches, selectRecords(next))
 	q.weight += 1 + len(next.Entries)
 	isDue = q.weight >= dueRecordCount
@@ -56,20 +57,36 @@ func (b *Builder) Enqueue(next *batch.Batch) (isDue bool) {
 // IndexQueued returns once every batch of an earlier call of Enqueue is indexed.
 func (b *Builder) IndexQueued() {
 	q := &b.queue
-	if q.unindexedCount.Load() == 0 {
-		return
-	}
-	q.drainMutex.Lock()
-	defer q.drainMutex.Unlock()
-	for _, next := range q.removeAll() {
-		b.indexRecords(next, func(*record.Entry, *memoryRun) {})
-		q.unindexedCount.Add(-1)
+	for targetCount := q.enqueuedCount.Load(); q.indexedCount.Load() < targetCount; {
+		batches, drained := q.startDrain()
+		if drained != nil {
+			<-drained
+			continue
+		}
+		for _, next := range batches {
+			b.indexRecords(next, func(*record.Entry, *memoryRun) {})
+		}
+		q.finishDrain(len(batches))
 	}
 }
 
-func (q *batchQueue) removeAll() (batches []batchRecords) {
+// startDrain removes the batches, after which the caller must call finishDrain. If another task is doing that, it returns that task's channel instead.
+func (q *batchQueue) startDrain() (batches []batchRecords, drained <-chan struct{}) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.drained != nil {
+		return nil, q.drained
+	}
+	q.drained = make(chan struct{})
 	batches, q.batches, q.weight = q.batches, nil, 0
-	return batches
+	return batches, nil
+}
+
+func (q *batchQueue) finishDrain(batchCount int) {
+	q.mutex.Lock()
+	drained := q.drained
+	q.drained = nil
+	q.indexedCount.Add(int64(batchCount))
+	q.mutex.Unlock()
+	close(drained)
 }
