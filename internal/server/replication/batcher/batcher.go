@@ -155,7 +155,9 @@ func (b *Batcher) Commit(watermark, recordedWatermark uint64, now time.Time) Rec
 	}
 	b.window = slices.Delete(b.window, 0, count)
 	b.changed.Broadcast()
-	b.builderSignal.Notify()
+	if xLate == 0 || !b.isPipelineFull() || !b.config.Projection.HasMarks() || b.largeWrites.countWrites() > 0 || b.hasBatchShare(&b.smallWrites) || b.smallWrites.queuedBytes >= targetBatchBytes {
+		b.builderSignal.Notify()
+	}
 	return b.takeRecordedBatches(recordedWatermark)
 }
 
