@@ -2,7 +2,6 @@ package platform
 
 import (
 	"errors"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -142,24 +141,8 @@ func (l *EventLoop) runUntilIdle() (isStopped bool) {
 		if eventCount = l.pollEvents(); eventCount > 0 {
 			continue
 		}
-		if xSpin > 0 {
-			for t := time.Now(); eventCount == 0 && time.Since(t) < xSpin; {
-				l.mutex.Lock()
-				n := len(l.posted)
-				l.mutex.Unlock()
-				if n > 0 {
-					eventCount = -1
-					break
-				}
-				eventCount = l.pollEvents()
-			}
-			if eventCount != 0 {
-				eventCount = max(eventCount, 0)
-				continue
-			}
-		}
 		l.prepareToSleep(false)
-		if eventCount = l.xWait(); eventCount <= 0 {
+		if eventCount, _ = unix.EpollWait(l.epoll, l.events[:], blockingMilliseconds); eventCount <= 0 {
 			l.prepareToPark(false)
 			return false
 		}
@@ -174,18 +157,6 @@ func (l *EventLoop) prepareToPark(hasPendingEvents bool) {
 		hasPendingEvents = true
 	}
 	l.prepareToSleep(hasPendingEvents)
-}
-
-var xSpin = time.Duration(xs.Int("SPIN", 0)) * 1000
-var xRaw = xs.Int("RAW", 0)
-
-func (l *EventLoop) xWait() int {
-	if xRaw == 0 {
-		n, _ := unix.EpollWait(l.epoll, l.events[:], 1)
-		return n
-	}
-	r, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events[0])), eventsPerRound, 1, 0, 0)
-	return int(r)
 }
 
 // pollEvents fills events without waiting.

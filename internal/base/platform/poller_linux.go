@@ -1,7 +1,6 @@
 package platform
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"math"
 	"runtime"
 	"sync"
@@ -52,14 +51,14 @@ type loopSizer struct {
 // recordLoad updates count after an interval in which load loops were busy on average. It shrinks
 // only after shrinkDelay, because each change moves most sockets.
 func (s *loopSizer) recordLoad(load float64, interval time.Duration, processorCount int) (mayBlock bool) {
-	neededCount := max(int(math.Ceil(load*100/float64(xs.Int("UTIL", 65)))), 1)
+	neededCount := max(int(math.Ceil(load/targetUtilization)), 1)
 	s.peakCount = max(s.peakCount, neededCount)
 	s.peakAge += interval
 	if neededCount > s.count || s.peakAge >= shrinkDelay {
 		*s = loopSizer{count: s.peakCount}
 	}
 	s.count = min(s.count, maxLoopCount, processorCount-processorCount/spareProcessorDivisor)
-	return load >= minBlockingLoad && xs.Int("BLOCK", 1) == 1 && processorCount-s.count >= minSpareProcessorCount
+	return load >= minBlockingLoad && processorCount-s.count >= minSpareProcessorCount
 }
 
 // Adopt moves the socket of conn from the runtime's poller to p. No other call on conn may run meanwhile, and earlier results
@@ -163,7 +162,6 @@ func (p *Poller) resize(now time.Time) {
 	}
 	p.mayBlock.Store(p.sizer.recordLoad(float64(busyTime)/float64(interval), interval, runtime.GOMAXPROCS(0)))
 	p.activateLoops(p.sizer.count)
-	xs.Add(8, int64(p.sizer.count))
 }
 
 // Close ends the loops. The caller has closed every socket.

@@ -7,7 +7,6 @@ package replication
 
 import (
 	"cmp"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -225,7 +224,6 @@ func (r *Replica) releaseCommitted() batcher.Receipts {
 		r.window[count].storage.Release()
 		r.timing.CommitLatencySum += now.Sub(r.window[count].acceptedAt)
 		r.timing.CommitCount++
-		xs.Since(5, r.window[count].UnixNanos)
 		if r.observer != nil {
 			r.observer(r.window[count].Entries, r.window[count].Range().End)
 		}
@@ -251,7 +249,6 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 		r.timing.PendingSince = now
 	}
 	accepted.Storage = storage
-	xs.Since(2, accepted.UnixNanos)
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
 	// Go runs the task that was woken last on this thread, and the others once a sleeping thread has woken.
 	// The successors have further to go than the writer.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -115,13 +114,7 @@ func (r *Replica) writeMark(mark uint64) error {
 
 func (r *Replica) writeGroup(batches []*batch.Batch) error {
 	start := r.Runtime.Now()
-	for _, b := range batches {
-		xs.Since(3, b.UnixNanos)
-	}
 	err := r.WriteBatches(batches)
-	for _, b := range batches {
-		xs.Since(4, b.UnixNanos)
-	}
 	duration := r.Runtime.Now().Sub(start).Abs()
 	end := batches[len(batches)-1].Range().End
 	r.updateState(func() {

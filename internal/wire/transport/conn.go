@@ -33,7 +33,7 @@ const (
 	headerBytes     = 16
 	magicAndVersion = "CS\x01"
 	// immediateBytes bounds the frames that Send writes itself.
-	immediateBytes = 400 << 10
+	immediateBytes = 128 << 10
 	// writeTimeout closes a connection whose peer does not accept one write of at most Conn.maxWriteBytes.
 	writeTimeout = 20 * time.Second
 	// Short writes show a client's progress on a slow link. Each one wakes the receiver, so

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"os"
 	"time"
 
@@ -30,7 +29,7 @@ func (c *serverConn) isInline(header Header) bool {
 // joinEventLoop moves the connection to the server's poller, if the request is inline and no other task uses the stream. A connection between
 // servers never gets there, so no client delays it. Neither does one that the congestion controller knows by its old descriptor.
 func (c *serverConn) joinEventLoop(header Header) {
-	if xOff || c.polled.Load() != nil || c.socketClass != socketUnclassified || !c.isInline(header) || !c.outstanding.hasOnlyOne() {
+	if c.polled.Load() != nil || c.socketClass != socketUnclassified || !c.isInline(header) || !c.outstanding.hasOnlyOne() {
 		return
 	}
 	c.mutex.Lock()
@@ -44,8 +43,6 @@ func (c *serverConn) joinEventLoop(header Header) {
 		c.setReadTimeout(platform.NoTimeout)
 	}
 }
-
-var xOff = xs.Int("LOOPS", 1) == 0
 
 // serveInline serves the requests that have arrived. It returns false at one for which it would have to wait, and after an error.
 // serveRequest then finds the same request or error.

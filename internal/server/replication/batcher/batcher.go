@@ -155,9 +155,7 @@ func (b *Batcher) Commit(watermark, recordedWatermark uint64, now time.Time) Rec
 	}
 	b.window = slices.Delete(b.window, 0, count)
 	b.changed.Broadcast()
-	if xLate == 0 || !b.isPipelineFull() || !b.config.Projection.HasMarks() || b.largeWrites.countWrites() > 0 || b.hasBatchShare(&b.smallWrites) || b.smallWrites.queuedBytes >= targetBatchBytes {
-		b.builderSignal.Notify()
-	}
+	b.builderSignal.Notify()
 	return b.takeRecordedBatches(recordedWatermark)
 }
 

@@ -2,7 +2,6 @@ package batcher
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -111,9 +110,6 @@ func newBuilder(parent *Batcher) *builder {
 }
 
 func (b *builder) run() {
-	xBuilder.Store(b)
-	xMutex.Lock()
-	defer xMutex.Unlock()
 	for !b.config.Log.IsSealed() {
 		now := b.config.Runtime.Now()
 		step := b.planStep(now)
@@ -130,13 +126,7 @@ func (b *builder) run() {
 		case step.isCommitRecordDue:
 			b.buildBatch(nil, nil)
 		default:
-			xWake = time.Time{}
-			if step.timeout < time.Hour {
-				xWake = now.Add(step.timeout)
-			}
-			xMutex.Unlock()
 			b.builderSignal.Wait(context.Background(), step.timeout)
-			xMutex.Lock()
 		}
 	}
 }
@@ -230,10 +220,6 @@ func (b *builder) takeBatches(now time.Time, step *builderStep) {
 // buildBatch logs writes as one batch. Empty batches precede it if one of its blocks would otherwise imitate a header.
 func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 	b.items = b.items[:0]
-	if len(writes) > 0 {
-		xs.Since(0, writes[len(writes)/2].ArrivalTime.UnixNano())
-		xs.Add(7, int64(len(writes)))
-	}
 	for index := range writes {
 		if err := b.files.assignOffset(&writes[index].Record); err != nil {
 			b.config.OnFailure(err)
@@ -251,9 +237,6 @@ func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 	}
 	clear(b.items)
 	for index := range writes {
-		if xLate > 0 && len(writes[index].Payload) <= 68<<10 {
-			continue
-		}
 		writes[index].Payload = nil
 		writes[index].Waiter.ReleasePayload()
 	}

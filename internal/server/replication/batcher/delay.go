@@ -31,7 +31,7 @@ func (b *Batcher) isCommittingOnTime() bool {
 }
 
 func (b *Batcher) computeBatchShare() int {
-	return max(xMin, b.uncommittedWriteCount/xDiv)
+	return max(minShareWrites, b.uncommittedWriteCount/shareDivisor)
 }
 
 func (b *Batcher) hasBatchShare(queue *writeQueue) bool {

@@ -162,11 +162,7 @@ func (b *Batcher) Submit(write *Write) error {
 	if !isAdded {
 		return ErrSealed
 	}
-	if xInline > 0 && isBuilderDue && !isLarge && write.Loop != nil && xBuilder.Load() != nil {
-		if xPosted.CompareAndSwap(false, true) {
-			write.Loop.Post(xStep)
-		}
-	} else if isBuilderDue || isLarge {
+	if isBuilderDue || isLarge {
 		b.builderSignal.Notify()
 	}
 	return nil
