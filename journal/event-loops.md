@@ -23,7 +23,25 @@ The bare prototype has no index, epochs or admission. On the same kind of VM, in
 So here the floor is about 40 µs and 225,000/s, and not the 10 µs of idle, warm cores. Twice NATS with 40 µs is beyond the prototype too.
 In a profile of the product's head, the receipt's `sendmsg` is 30%, because on loopback it includes the client's TCP input.
 
-## Decision
+## Result
+
+The loops are **off by default** (`server --event-loops`). They were the default first, on the strength of the single runs below. Three rounds in turn with their parent commit
+and the full client then showed less CPU, a slightly lower rate and a worse tail. The host slowed down during that series, and the parent always ran first.
+
+| | Parent | Loops, and the changes to the locks | Target |
+| --- | --- | --- | --- |
+| 4 KiB, thousands/s. NATS had 125, 107, 118 | 163, 145, 137 | 154, 132, 132 | Twice NATS: **missed** |
+| Its CPU, µs | 69, 73, 74 | 62, 65, 67 | 40: **missed** |
+| Mixed, thousands/s; µs | 96, 84, 82; 132, 132, 129 | 95, 83, 83; 119, 124, 123 | |
+| 4 KiB on disk, thousands/s; p99.9 in ms | 84, 81, 73; 13, 13, 14 | 81, 75, 72; 41, 25, 20 | |
+| One client on disk, p50 in ms | 1.53, 1.53, 1.60 | 1.35, 1.49, 1.85 | |
+| Mixed, TLS, 9,000 connections for 5 s, thousands/s | 86, 76, 72 | 83, 75, 71 | 150: **missed** |
+| Its p99, ms | 298, 522, 443 | **759, 814, 847** | |
+
+The last row is due to the loops: one binary had 351 ms without them and 716 with them. The cause is not proven. A busy loop never yields its processor, so the tasks that it wakes
+share the few others, and a saturated loop cannot pass sockets to one that has room. The default keeps the changes to the locks. It was timed only in the single runs below.
+
+## Design
 
 - A connection joins an event loop at its first small write or read. The loop serves each frame of up to 64 KiB that has arrived whole, and sends that connection's receipts.
   Anything that would wait goes back to the connection's own task, which runs the same code as before. Connections between servers never join.
@@ -59,9 +77,23 @@ On a shared machine, side by side and twice each, 355 mixed appends/s took 1,155
 | Building the batch on the loop that completes it | 157,000 against 162,000/s |
 | Sending a piece on the task that accepts its batch | 129,000/s. A hop is 100 µs shorter, but the builder then becomes the limit |
 | Releasing small bodies with their receipts, and waking the builder after fewer commits | 162,000 against 165,000/s |
+| Batches from a sixteenth of the uncommitted writes | 153, 136, 132 against 154, 132, 132 thousand/s |
 | One lane | 146,000 against 162,000/s |
 
 The commit "Try variants of the event loops" has them as switches, with the timers of the next table.
+
+## Keyed appends and objects
+
+With 256 writers of 3,000 bytes, the head needed 111 to 122 µs per write, against about 45 for a plain append. Two thirds of its wait for mutexes was one convoy: every lookup first indexes the queued
+batches, and the waiters for that lock woke each other in turn. They now resume together. A further 22% was the table of claims, which now has 64 shards.
+
+| With loops, in turn | Before | After |
+| --- | --- | --- |
+| Keyed appends, thousands/s | 68, 61, 55 | 78, 65, 64 |
+| The head's µs | 119, 122, 127 | 108, 116, 116 |
+
+Against the parent of the loops (65, 73, 59 thousand/s, and 72, 65, 58 objects against 68, 62, 65), that is within the noise. What remains is a task per write, and two lookups for a new key,
+one for its blob and one for a forward. They are 27% of the head's profile.
 
 ## What stands in the way
 
@@ -79,6 +111,6 @@ Mean times of a 4 KiB append at 165,000/s, in µs. A batch had 55 appends, and t
 
 Twice NATS needs about 2,100 of these 3,100. The two hops alone take 1,000: each moves 225 KB between two processes and wakes three threads. The prototype gains its last 30% by building a batch on every loop
 and sending it on that loop's lane. The product has one builder, which assigns the offsets and then copies the payloads, at about 5 µs per append. With 2,048 connections the chain stopped at 196,000/s, with 6 ms of queue in front of it.
-So the next step is to copy and send several batches at once, after their offsets are assigned. It was not built, because a payload that imitates a header moves every later offset.
+So the next step is to copy and send several batches at once, after their offsets are assigned. It was not built. It must allow for a payload that imitates a header, which moves every later offset.
 
 With TLS and 9,000 connections the limit is the processors: an append takes the servers 180 µs and the generator 80, so 150,000/s would need 39.

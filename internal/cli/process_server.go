@@ -33,6 +33,10 @@ type serverCommand struct {
 	ScrubRate   *byteCount `help:"Bytes verified per second in the background, by default 10MB for each disk; raised as needed for a pass every 28 days; 0 disables it."`
 	Pprof       string     `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
+	// EventLoops saves 10% of the CPU of small appends and reads at saturation. It is off, because the rate does not rise, and the p99 of
+	// 9,000 saturating connections nearly doubles. Turn it on where a busy server shares its processors. See journal/event-loops.md.
+	EventLoops bool `help:"Serve small appends and reads with a few threads, which saves CPU but raises the p99 under overload."`
+
 	AuditLog string `type:"path" placeholder:"PATH" help:"File for the audit log, as JSON lines (default: the log on stderr)."`
 	// AuditAccess shows who has read or written each name. It is off, because it costs 16% more CPU per append.
 	// Turn it on where every access must be traceable. See journal/usage-and-audit.md.
@@ -49,7 +53,7 @@ func (c *serverCommand) Run(env *environment) (err error) {
 		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
 		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env),
-		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess, CORSOrigins: c.CORSOrigin,
+		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess, CORSOrigins: c.CORSOrigin, UsesEventLoops: c.EventLoops,
 	}
 	if config.Credentials, err = c.loadCredentials(); err != nil {
 		return err

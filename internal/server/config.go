@@ -49,6 +49,8 @@ type Config struct {
 	ScrubBytesPerSecond uint64
 	// CountsUsage starts the background count. Without it every answer about usage is incomplete, and no quota applies.
 	CountsUsage bool
+	// UsesEventLoops makes the sessions offer their writes and reads to the event loops of transport.InlineSession.
+	UsesEventLoops bool
 	// SavesRates keeps the recent write rates across restarts.
 	SavesRates bool
 	Sizes      replication.Sizes

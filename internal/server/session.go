@@ -90,7 +90,7 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 
 // IsNonblocking implements transport.InlineSession.
 func (s *session) IsNonblocking(header transport.Header) bool {
-	return header.Type == protocol.TypeWrite || header.Type == protocol.TypeRead
+	return s.server.config.UsesEventLoops && (header.Type == protocol.TypeWrite || header.Type == protocol.TypeRead)
 }
 
 // Identify schedules all connections of a token as one client. Only a server, whose HTTP

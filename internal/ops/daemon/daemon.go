@@ -38,6 +38,9 @@ type Config struct {
 	// CORSOrigins may read HTTP and S3 responses in a browser.
 	CORSOrigins []string
 
+	// UsesEventLoops is that of server.Config.
+	UsesEventLoops bool
+
 	// Directories are on log disks, and ArchiveDirectories on archive disks.
 	Directories, ArchiveDirectories []string
 	// FormatEmpty is that of storage.Config.
@@ -187,6 +190,7 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 	serverConfig := server.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
 		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond, Audit: config.auditLog, CountsUsage: true, SavesRates: true,
+		UsesEventLoops: config.UsesEventLoops,
 	}
 	if config.Credentials != nil {
 		serverConfig.Authenticate = config.Credentials.Authenticate
