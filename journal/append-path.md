@@ -110,7 +110,7 @@ Not built:
 
 - **Sealing the lanes' pieces with keys that TLS exports.** It needs no copy on either side, for an estimated 13% of a byte's cost. It would be an encrypted protocol of our own.
 - **Verifying each piece while it is in the cache.** CRC-64 is 4 to 8% of a server's CPU for 8 MiB, mostly for reading the batch again.
-- **Event loops.** They lost 20% in an earlier version of the product, and gained 6% with TLS in a bare prototype. The scheduler and the poller are 13% of the head here. The simulation could not run them.
+- **Event loops**, [until later](event-loops.md). They lost 20% in an earlier version of the product, and gained 6% with TLS in a bare prototype. The scheduler and the poller are 13% of the head here. The simulation could not run them.
 - **AES-GCM with VAES**, which Go lacks. It would need assembly of our own, for perhaps 15% of a byte's cost.
 - **Receiving a large blob in its batch's position.** That depends on the length of the file's name and offset, which are assigned later. The copy is 3% of the servers' CPU for 8 MiB.
 - **A Go client in which the caller reads its own response.** It would save a task switch, about a fifth of what the client needs beyond `--bare`, and every probe and notice would need a second path.

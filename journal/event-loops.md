@@ -84,7 +84,7 @@ The commit "Try variants of the event loops" has them as switches, with the time
 
 ## Keyed appends and objects
 
-With 256 writers of 3,000 bytes, the head needed 111 to 122 µs per write, against about 45 for a plain append. Two thirds of its wait for mutexes was one convoy: every lookup first indexes the queued
+With 256 writers of 3,000 bytes, the head needed 111 to 122 µs per write, against about 50 for a plain append of 4 KiB. Two thirds of its wait for mutexes was one convoy: every lookup first indexes the queued
 batches, and the waiters for that lock woke each other in turn. They now resume together. A further 22% was the table of claims, which now has 64 shards.
 
 | With loops, in turn | Before | After |
