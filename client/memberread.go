@@ -47,6 +47,8 @@ type memberRead struct {
 	isTried [placement.ReaderCount]bool
 	// tailDelay is positive while call precedes the first attempt at the tail, which follows once call is that late.
 	tailDelay time.Duration
+	// tailStartBytes is placement.TailRead.StartBytes.
+	tailStartBytes uint64
 }
 
 func isServedByMembers(requestType protocol.Type) bool {
@@ -105,7 +107,7 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 }
 
 // findLateTime returns when call will have waited for delay, unless it makes progress. A large read waits
-// only while its connection carries no data, and the link does not explain that. Its bytes then travel once.
+// only while its connection carries no data, and the link does not explain that. So a slow link carries its bytes once.
 func (e *exchange) findLateTime(call pooledCall, delay time.Duration, now time.Time) time.Time {
 	lateTime := call.sendTime.Add(delay)
 	if now.Before(lateTime) || e.classifyRead() != placement.LargeRead {
@@ -130,6 +132,7 @@ func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.T
 	read := placement.Read{Class: e.classifyRead(), MemberCount: countReaders(projection), StripeNumber: e.findStripeNumber()}
 	rank := 0
 	e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) {
+		e.memberRead.tailStartBytes = selector.Large.CountTailBytes()
 		if rank = selector.SelectRank(e.operation.ctx, read, now); rank > 0 {
 			// A pause of either member has raised its latency, which must not lengthen the next wait.
 			e.memberRead.tailDelay = min(selector.SelectHedgeDelay(read.Class, 0), selector.SelectHedgeDelay(read.Class, rank))
@@ -158,12 +161,22 @@ func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) 
 		e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) { delay = selector.SelectHedgeDelay(e.classifyRead(), rank) })
 		wakeTime = e.findLateTime(e.call, delay, now)
 		isDue = !now.Before(wakeTime)
+		if !isDue && !now.Before(e.call.sendTime.Add(delay)) {
+			isDue, wakeTime = e.isTailOvertaken(now), earlierTime(wakeTime, now.Add(recheckInterval))
+		}
 	}
 	if !isDue {
 		return wakeTime
 	}
 	e.askMember(projection, rank)
 	return now.Add(maxWait)
+}
+
+// isTailOvertaken is for a large read that is overdue, although the tail's connection carries data.
+func (e *exchange) isTailOvertaken(now time.Time) (isOvertaken bool) {
+	read := placement.TailRead{SizeBytes: e.sizeBytes, SendTime: e.call.sendTime, StartBytes: e.memberRead.tailStartBytes}
+	e.chain.readers.update(e.epoch, func(selector *placement.MemberSelector) { isOvertaken = selector.Large.ReviewTailRead(read, now) })
+	return isOvertaken
 }
 
 func (e *exchange) askMember(projection *cluster.Projection, rank int) {
@@ -203,7 +216,7 @@ func (e *exchange) finishMemberRead(now time.Time) {
 			selector.ObserveFailure(class, m.rank, now)
 			return
 		}
-		selector.ObserveResponse(class, m.rank, waitTime, now)
+		selector.ObserveResponse(class, m.rank, e.sizeBytes, waitTime, now)
 		if e.isInFlight() {
 			selector.ObserveLoss(class, 0, now.Sub(e.call.sendTime), now)
 		}
@@ -215,7 +228,9 @@ func (e *exchange) finishMemberRead(now time.Time) {
 
 // recordTailLatency records an answer of the tail.
 func (e *exchange) recordTailLatency(latency time.Duration, now time.Time) {
-	e.chain.readers.update(e.epoch, func(selector *placement.MemberSelector) { selector.ObserveResponse(e.classifyRead(), 0, latency, now) })
+	e.chain.readers.update(e.epoch, func(selector *placement.MemberSelector) {
+		selector.ObserveResponse(e.classifyRead(), 0, e.sizeBytes, latency, now)
+	})
 }
 
 // creditMemberTransfer keeps the time in which a member's connection carries data from counting against Config.Timeout.

@@ -49,6 +49,9 @@ var _ = registerMutants([]mutant{
 	{"R7", "A large read stays at a tail that holds it", nameScript("TestR7LargeReadLeavesATailThatHoldsIt"), []edit{
 		{"../client/memberread.go", "if !isDue && e.isInFlight() {", "if !isDue && e.isInFlight() && e.sizeBytes <= maxSmallReadBytes {"},
 	}},
+	{"R7", "A large read waits for a trickle from the tail", nameScript("TestR7LargeReadLeavesATailThatAnotherMemberHasOvertaken"), []edit{
+		{"client/placement/largereader.go", "return s.memberTime.After(", "return false && s.memberTime.After("},
+	}},
 	{"R7", "A large read is repeated during its transfer", nameScript("TestR7LargeReadsOnSlowLinksAreTransferredOnce"), []edit{
 		{"../client/memberread.go", "e.classifyRead() != placement.LargeRead {", "true {"},
 	}},

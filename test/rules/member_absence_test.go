@@ -278,3 +278,26 @@ func TestR7LargeReadsOnSlowLinksAreTransferredOnce(t *testing.T) {
 		expectEqual(s, "served bytes", servedBytes, 5*largeReadBytes)
 	})
 }
+
+func TestR7LargeReadLeavesATailThatAnotherMemberHasOvertaken(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		c, ctx := s.newClient(), context.Background()
+		receipt, err := c.Append(ctx, "prefix", make([]byte, largeReadBytes))
+		s.requireNoError(err)
+		limitLinks(s.c)
+		start, firstDuration := s.scheduler.Now(), time.Duration(0)
+		s.control.Go(func() {
+			if _, err := c.ReadReceipt(ctx, receipt); err == nil {
+				firstDuration = s.scheduler.Now() - start
+			}
+		})
+		s.sleep(600 * time.Millisecond)
+		_, err = c.ReadReceipt(ctx, receipt)
+		s.requireNoError(err)
+		s.waitUntil("the first read has succeeded", func() bool { return firstDuration > 0 })
+		if firstDuration > time.Second {
+			s.Fatalf("the first read took %v, expected at most 1 s", firstDuration)
+		}
+	})
+}

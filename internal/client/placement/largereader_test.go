@@ -21,10 +21,32 @@ func TestLargeReadsLeaveOnlyAFarSlowerMemberAndReturn(t *testing.T) {
 	} {
 		var s LargeReaderSelector
 		for rank, latency := range testCase.latencies {
-			s.ObserveResponse(rank, latency, now)
+			s.ObserveResponse(rank, 1<<20, latency, now)
 		}
 		if actual := s.Select(0, ReaderCount, now.Add(testCase.age)); actual != testCase.expectedRank {
 			t.Errorf("%s: rank = %d, expected %d", name, actual, testCase.expectedRank)
+		}
+	}
+}
+
+func TestTailIsOvertakenOnlyByAFarFasterConnection(t *testing.T) {
+	const pieceBytes = 1 << 20
+	sendTime := time.Unix(1e9, 0)
+	for name, testCase := range map[string]struct {
+		tailPieceCount              int
+		memberLatency, responseTime time.Duration
+		expected                    bool
+	}{
+		"a slow tail":                     {1, 10 * time.Millisecond, time.Second / 2, true},
+		"a queue on a shared link":        {10, 100 * time.Millisecond, time.Second / 2, false},
+		"a response from before the read": {0, 10 * time.Millisecond, -time.Second, false},
+	} {
+		var s LargeReaderSelector
+		read := TailRead{SizeBytes: pieceBytes, SendTime: sendTime, StartBytes: s.CountTailBytes()}
+		s.ObserveResponse(0, testCase.tailPieceCount*pieceBytes, time.Second, sendTime)
+		s.ObserveResponse(1, pieceBytes, testCase.memberLatency, sendTime.Add(testCase.responseTime))
+		if actual := s.ReviewTailRead(read, sendTime.Add(time.Second)); actual != testCase.expected {
+			t.Errorf("%s: isOvertaken = %t, expected %t", name, actual, testCase.expected)
 		}
 	}
 }

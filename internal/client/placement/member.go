@@ -30,7 +30,7 @@ type Read struct {
 // too. The zero value is ready for use. It is not safe for concurrent use.
 type MemberSelector struct {
 	small ReaderSelector
-	large LargeReaderSelector
+	Large LargeReaderSelector
 }
 
 type readerKey struct{}
@@ -49,24 +49,24 @@ func (s *MemberSelector) SelectRank(ctx context.Context, read Read, now time.Tim
 	if read.Class != LargeRead {
 		return s.small.Select(read.MemberCount)
 	}
-	return s.large.Select(int(read.StripeNumber%uint64(read.MemberCount)), read.MemberCount, now)
+	return s.Large.Select(int(read.StripeNumber%uint64(read.MemberCount)), read.MemberCount, now)
 }
 
 // SelectHedgeDelay returns how long a request waits for another member before it also asks the one at rank.
 func (s *MemberSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
 	if class == LargeRead {
-		return s.large.SelectHedgeDelay(rank)
+		return s.Large.SelectHedgeDelay(rank)
 	}
 	return s.small.SelectHedgeDelay(rank, class == SmallRead)
 }
 
 // ObserveResponse records the latency of an answer.
-func (s *MemberSelector) ObserveResponse(class ReadClass, rank int, latency time.Duration, now time.Time) {
+func (s *MemberSelector) ObserveResponse(class ReadClass, rank, sizeBytes int, latency time.Duration, now time.Time) {
 	switch class {
 	case SmallRead:
 		s.small.ObserveResponse(rank, latency)
 	case LargeRead:
-		s.large.ObserveResponse(rank, latency, now)
+		s.Large.ObserveResponse(rank, sizeBytes, latency, now)
 	case Listing:
 	}
 }
@@ -74,7 +74,7 @@ func (s *MemberSelector) ObserveResponse(class ReadClass, rank int, latency time
 // ObserveLoss records that the member at rank had not answered after waitTime, when another one did.
 func (s *MemberSelector) ObserveLoss(class ReadClass, rank int, waitTime time.Duration, now time.Time) {
 	if class == LargeRead {
-		s.large.ObserveLoss(rank, waitTime, now)
+		s.Large.ObserveLoss(rank, waitTime, now)
 	} else {
 		s.small.ObserveLoss(rank, waitTime)
 	}
@@ -83,7 +83,7 @@ func (s *MemberSelector) ObserveLoss(class ReadClass, rank int, waitTime time.Du
 // ObserveFailure records that the member at rank could not answer.
 func (s *MemberSelector) ObserveFailure(class ReadClass, rank int, now time.Time) {
 	if class == LargeRead {
-		s.large.ObserveFailure(rank, now)
+		s.Large.ObserveFailure(rank, now)
 	} else {
 		s.small.ObserveFailure(rank)
 	}
