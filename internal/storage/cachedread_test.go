@@ -176,7 +176,9 @@ func TestReadCachedJoinsChunksUpToTheVisibleLength(t *testing.T) {
 		}
 		first, second := log.batches[0], log.batches[1]
 		m.writeLog(log)
-		m.readPayloads(first.Entries)
+		entries, err := m.Lookup(diskqueue.Requester{}, protocol.Query{Kind: protocol.QueryChunks, Name: "prefix/file", Range: rangeset.Range{End: 1}}, func(cluster.EpochID) uint64 { return log.length() })
+		m.check(err)
+		m.readPayloads(entries)
 		for visibleLength, expected := range map[uint64]string{first.Range().End: "", second.Range().End: "rstsec"} {
 			actual := make([]byte, 6)
 			if !m.ReadCached(first.Entries[0].Name, 2, actual, func(cluster.EpochID) uint64 { return visibleLength }) {

@@ -1,9 +1,18 @@
 package main
 
-var cachedReadTest = testID{"internal/storage", "TestReadCachedReturnsOnlyVisibleVerifiedBytes"}
+var (
+	cachedReadTest = testID{"internal/storage", "TestReadCachedReturnsOnlyVisibleVerifiedBytes"}
+	readBatchTest  = testID{"internal/server/tail", "TestReadJoinsNoConfirmationThatHasStarted"}
+)
 
 // Mutants of the reads from RAM, and of those that members other than the tail serve.
 var _ = registerMutants([]mutant{
+	{"R7", "A read joins a confirmation that has started", readBatchTest, []edit{
+		{"server/tail/cached.go", " || b.latest.confirmationCount != count", ""},
+	}},
+	{"R7", "A batch of reads ignores a failed confirmation", readBatchTest, []edit{
+		{"server/tail/cached.go", "if confirmationErr != nil {", "if false {"},
+	}},
 	{"R8", "A cached block is not verified", cachedReadTest, []edit{
 		{"storage/cachedread.go", "blocks)) > 0 {", "blocks)) < 0 {"},
 	}},

@@ -26,6 +26,8 @@ type confirmer struct {
 	mutex     sync.Mutex
 	waiters   []confirmationWaiter
 	isRunning bool
+	// startedCount rises whenever waiters is taken.
+	startedCount atomic.Uint64
 	// usedRegistry belongs to the running task. It skips registryDelay while a
 	// member is not answering.
 	usedRegistry bool
@@ -50,6 +52,9 @@ func (t *Tracker) StartConfirmation(view *View, done func(err error)) {
 	}
 }
 
+// CountConfirmations returns a number that rises before each confirmation starts.
+func (t *Tracker) CountConfirmations() uint64 { return t.confirmer.startedCount.Load() }
+
 // Confirm is StartConfirmation that waits for the result.
 func (t *Tracker) Confirm(view *View) (err error) {
 	finished := t.Runtime.NewSignal()
@@ -66,6 +71,7 @@ func (t *Tracker) runConfirmations() {
 		c.mutex.Lock()
 		waiters := c.waiters
 		c.waiters, c.isRunning = nil, len(waiters) > 0
+		c.startedCount.Add(1)
 		c.mutex.Unlock()
 		if len(waiters) == 0 {
 			return

@@ -155,7 +155,11 @@ func TestConfirmNeedsEveryMemberOrTheRegistryAndAPeer(t *testing.T) {
 			}
 			tracker := openTracker(t, peers...)
 			tracker.Registry = fakeRegistry{projections: testCase.registry}
+			previousCount := tracker.CountConfirmations()
 			servertest.ExpectError(t, tracker.Confirm(tracker.View()), testCase.expected)
+			if tracker.CountConfirmations() == previousCount {
+				t.Errorf("CountConfirmations = %d after a confirmation, expected more", previousCount)
+			}
 		})
 	}
 }

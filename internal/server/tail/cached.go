@@ -1,22 +1,17 @@
 package tail
 
-// A small read whose bytes are in RAM gets no task of its own. A confirmation releases many reads at once, and
-// a few tasks answer them in turn. See journal/small-reads.md.
+// A small read whose bytes are in RAM gets no task of its own. The reads of one event loop wait for a confirmation
+// together, and that loop answers them in turn. See journal/small-reads.md.
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
-
-// readsPerTask reads take about as long as waking a thread for another task.
-const readsPerTask = 8
 
 // dataRead is a request for the data of a file.
 type dataRead struct {
@@ -25,93 +20,90 @@ type dataRead struct {
 	arrival time.Time
 }
 
-// confirmedRead is a small read whose epoch is confirmed.
-type confirmedRead struct {
-	dataRead
+// eventLoop runs tasks that do not block. See platform.EventLoop.
+type eventLoop interface{ Post(task func()) }
+
+// readBatch holds the reads of one loop that wait for one confirmation.
+type readBatch struct {
 	view *epoch.View
+	// While Epochs.CountConfirmations is confirmationCount, the batch's confirmation has not started, so a read may join.
+	confirmationCount uint64
+	reads             []dataRead
 }
 
-// readQueue holds the confirmed reads that no task has taken. It is safe for concurrent use.
-type readQueue struct {
-	mutex sync.Mutex
-	// reads[firstIndex:] are waiting.
-	reads      []confirmedRead
-	firstIndex int
-	// taskCount tasks will call pop again.
-	taskCount int
+// readBatcher has the latest batch of a loop. Its mutex guards the reads of all its batches.
+type readBatcher struct {
+	mutex  sync.Mutex
+	latest *readBatch
 }
 
-// push reports whether the caller must start a task that calls pop until that returns isLast.
-func (q *readQueue) push(read confirmedRead) (needsTask bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.firstIndex > len(q.reads)/2 {
-		q.reads, q.firstIndex = slices.Delete(q.reads, 0, q.firstIndex), 0
+// addRead returns the batch that read has begun, or nil if it has joined one.
+func (b *readBatcher) addRead(epochs Epochs, view *epoch.View, read dataRead) (begun *readBatch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if count := epochs.CountConfirmations(); b.latest == nil || b.latest.view != view || b.latest.confirmationCount != count {
+		begun = &readBatch{view: view, confirmationCount: count}
+		b.latest = begun
 	}
-	q.reads = append(q.reads, read)
-	needsTask = len(q.reads)-q.firstIndex > q.taskCount*readsPerTask && q.taskCount < platform.MaxProcessorCount
-	if needsTask {
-		q.taskCount++
-	}
-	return needsTask
+	b.latest.reads = append(b.latest.reads, read)
+	return begun
 }
 
-// pop returns the oldest read, or the zero value if none is waiting. After isLast, the calling task may block.
-func (q *readQueue) pop() (read confirmedRead, isLast bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.firstIndex < len(q.reads) {
-		read, q.reads[q.firstIndex] = q.reads[q.firstIndex], confirmedRead{}
-		q.firstIndex++
+func (b *readBatcher) takeReads(batch *readBatch) []dataRead {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.latest == batch {
+		b.latest = nil
 	}
-	isLast = q.firstIndex == len(q.reads)
-	if isLast {
-		q.taskCount--
-	}
-	return read, isLast
+	return batch.reads
 }
 
-// enqueueRead does not block.
-func (t *Tail) enqueueRead(read confirmedRead) {
-	if t.queue.push(read) {
-		t.Runtime.Go(t.answerQueuedReads)
+// startSmallRead does not block.
+func (t *Tail) startSmallRead(read dataRead) {
+	if loop, view := read.request.Loop(), t.Epochs.TryAdmit(read.Epoch); loop != nil && view != nil && view.Replica.MayServeBytes() {
+		t.batchRead(loop, view, read)
+		return
 	}
-}
-
-func (t *Tail) answerQueuedReads() {
-	platform.GrowStack()
-	for {
-		read, isLast := t.queue.pop()
-		switch {
-		case read.request == nil || t.replyFromCache(read):
-		case isLast:
-			t.serveUncached(read)
-		default:
-			t.Runtime.Go(func() {
-				platform.GrowStack()
-				t.serveUncached(read)
-			})
+	t.serveConfirmed(read.request, read.Epoch, func(view *epoch.View) error {
+		if t.replyFromCache(view, read) {
+			return nil
 		}
-		if isLast {
-			return
-		}
+		return t.serveRead(view, read)
+	})
+}
+
+func (t *Tail) batchRead(loop eventLoop, view *epoch.View, read dataRead) {
+	stored, exists := t.batchers.Load(loop)
+	if !exists {
+		stored, _ = t.batchers.LoadOrStore(loop, &readBatcher{})
+	}
+	batcher := stored.(*readBatcher)
+	if batch := batcher.addRead(t.Epochs, view, read); batch != nil {
+		t.Epochs.StartConfirmation(view, func(err error) {
+			loop.Post(func() { t.answerBatch(view, batcher.takeReads(batch), err) })
+		})
 	}
 }
 
-func (t *Tail) serveUncached(read confirmedRead) {
-	if err := t.serveRead(read.view, read.dataRead); err != nil {
-		read.request.Fail(err)
+// answerBatch does not block.
+func (t *Tail) answerBatch(view *epoch.View, reads []dataRead, confirmationErr error) {
+	for _, read := range reads {
+		if confirmationErr != nil {
+			read.request.Fail(confirmationErr)
+		} else if !t.replyFromCache(view, read) {
+			t.startTask(read.request, func() error { return t.serveRead(view, read) })
+		}
 	}
 }
 
 // replyFromCache does not block.
-func (t *Tail) replyFromCache(read confirmedRead) (isAnswered bool) {
+func (t *Tail) replyFromCache(view *epoch.View, read dataRead) (isAnswered bool) {
 	data := buffer.Get(int(read.Length))
-	if !t.Finder.ReadCached(read.view, read.Name, read.Offset, data.Bytes) || !read.request.TryReserveResponse(int(read.Length)) {
+	if !t.Finder.ReadCached(view, read.Name, read.Offset, data.Bytes) || !read.request.TryReserveResponse(int(read.Length)) {
 		data.Release()
 		return false
 	}
-	read.request.SetReloader(func(offset int, part []byte) error { return t.readPart(read.view, read.dataRead, offset, part) })
+	read.request.SetReloader(func(offset int, part []byte) error { return t.readPart(view, read, offset, part) })
 	t.sendData(read.request, data, read.Length, read.arrival)
 	return true
 }

@@ -29,6 +29,7 @@ type Config struct {
 type Epochs interface {
 	TryAdmit(requested cluster.EpochID) *epoch.View
 	Admit(requested cluster.EpochID) (*epoch.View, error)
+	CountConfirmations() uint64
 	StartConfirmation(view *epoch.View, done func(err error))
 }
 

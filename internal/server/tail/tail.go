@@ -6,6 +6,7 @@ package tail
 
 import (
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -32,7 +33,8 @@ const (
 // Tail is safe for concurrent use.
 type Tail struct {
 	Config
-	queue readQueue
+	// batchers maps an eventLoop to its *readBatcher.
+	batchers sync.Map
 }
 
 // New returns the read path of a server.
@@ -40,32 +42,30 @@ func New(config Config) *Tail { return &Tail{Config: config} }
 
 // serveConfirmed runs serve on its own task once the epoch requested is confirmed. serve replies unless it returns an error.
 func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
-	t.confirmEpoch(request, requested, func(view *epoch.View) {
-		t.Runtime.Go(func() {
-			platform.GrowStack()
-			if err := serve(view); err != nil {
-				request.Fail(err)
-			}
-		})
-	})
-}
-
-// confirmEpoch calls onConfirmed, which must not block, once the epoch requested is confirmed. Otherwise it fails request.
-func (t *Tail) confirmEpoch(request *transport.Request, requested cluster.EpochID, onConfirmed func(view *epoch.View)) {
 	if view := t.Epochs.TryAdmit(requested); view != nil {
-		t.confirmView(request, view, onConfirmed)
+		t.serveAdmitted(request, view, serve)
 		return
 	}
 	t.Runtime.Go(func() {
 		if view, err := t.Epochs.Admit(requested); err != nil {
 			request.Fail(err)
 		} else {
-			t.confirmView(request, view, onConfirmed)
+			t.serveAdmitted(request, view, serve)
 		}
 	})
 }
 
-func (t *Tail) confirmView(request *transport.Request, view *epoch.View, onConfirmed func(view *epoch.View)) {
+// startTask runs serve, which replies to request unless it returns an error.
+func (t *Tail) startTask(request *transport.Request, serve func() error) {
+	t.Runtime.Go(func() {
+		platform.GrowStack()
+		if err := serve(); err != nil {
+			request.Fail(err)
+		}
+	})
+}
+
+func (t *Tail) serveAdmitted(request *transport.Request, view *epoch.View, serve func(view *epoch.View) error) {
 	if err := t.checkRole(view); err != nil {
 		request.Fail(err)
 		return
@@ -74,7 +74,7 @@ func (t *Tail) confirmView(request *transport.Request, view *epoch.View, onConfi
 		if err != nil {
 			request.Fail(err)
 		} else {
-			onConfirmed(view)
+			t.startTask(request, func() error { return serve(view) })
 		}
 	})
 }
@@ -99,7 +99,7 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 	}
 	pending := dataRead{read, request, arrival}
 	if read.Mode == protocol.ReadData && read.Length > 0 && read.Length <= storage.MaxCachedReadBytes {
-		t.confirmEpoch(request, read.Epoch, func(view *epoch.View) { t.enqueueRead(confirmedRead{pending, view}) })
+		t.startSmallRead(pending)
 		return
 	}
 	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error { return t.serveRead(view, pending) })

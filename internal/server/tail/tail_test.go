@@ -44,6 +44,8 @@ func (f *fixture) TryAdmit(cluster.EpochID) *epoch.View              { return ni
 func (f *fixture) Admit(cluster.EpochID) (*epoch.View, error)        { return f.view, f.admitError }
 func (f *fixture) StartConfirmation(_ *epoch.View, done func(error)) { done(f.confirmError) }
 
+func (f *fixture) CountConfirmations() uint64 { return 0 }
+
 func (f *fixture) FindGap() *cluster.Gap { return nil }
 
 func (f *fixture) FindCurrent(_ *epoch.View, search lookup.Search) (result lookup.Result, err error) {

@@ -9,9 +9,11 @@ import (
 )
 
 // FindChunkRun returns a run of the file name that contains bounds. It need not be visible.
+// It does not wait, so it misses queued batches, and finds nothing while a listing or a batch has the builder.
 func (b *Builder) FindChunkRun(name string, bounds rangeset.Range) (run Run, isFound bool) {
-	b.IndexQueued()
-	b.mutex.RLock()
+	if !b.mutex.TryRLock() {
+		return Run{}, false
+	}
 	defer b.mutex.RUnlock()
 	if found := findContainingRun(b.tables[tableChunks].runs[name], bounds); found != nil {
 		return found.Run, true
