@@ -4,10 +4,12 @@
 # payload byte and replica. Needs jq.
 # Usage: measure.sh BINARY PARENT_DIRECTORY CHAIN_COUNT SECONDS [BENCH_FLAGS...]
 # Environment: BASE_PORT (7100); DEV_FLAGS for `chainstore dev`; PROCESS_COUNT (1), the number
-# of bench processes, whose rates are added and whose highest latencies are printed.
+# of bench processes, whose rates are added and whose highest latencies are printed; READER_FLAGS,
+# which starts as many processes again, with those flags instead of BENCH_FLAGS.
 set -euo pipefail
 binary=$1 chain_count=$3 seconds=$4 base_port=${BASE_PORT:-7100} process_count=${PROCESS_COUNT:-1}
 read -ra dev_flags <<<"${DEV_FLAGS:-}"
+read -ra reader_flags <<<"${READER_FLAGS:-}"
 directory=$(mktemp -d -p "$2")
 shift 4
 
@@ -32,7 +34,8 @@ if [[ -f $directory/admin.token ]]; then
 fi
 
 # Each process connects, writes its data set, and then waits until the file `start` exists.
-for ((index = 0; index < process_count; index++)); do
+for ((index = 0; index < process_count * (${#reader_flags[@]} > 0 ? 2 : 1); index++)); do
+  if ((index == process_count)); then set -- "${reader_flags[@]}"; fi
   "$binary" bench --endpoints "127.0.0.1:$base_port" --json --duration "${seconds}s" "$@" >"$directory/result$index.json" \
     --before-command "cd '$directory' && touch ready$index && while [ -e ready$index ] && [ ! -e start ]; do sleep 0.01; done" &
   bench_pids+=($!)
