@@ -64,3 +64,57 @@ That run also had the fix for tmpfs, which lacks `RWF_NOWAIT`, so that each read
 With 16 reads in flight on each of 64 connections it was 193,000 to 204,000 at 70 µs. A server's profile then had 35% system calls, 21% the index, and 5% allocation.
 
 The simulation and the independent check send half of their reads to a random member.
+
+# No wait for a stalled tail
+
+## Problem
+
+With the design above, a listing waited for the next epoch if one of its matches was uncommitted: 1.9 s in a pause of 2 s, and up to 5.2 s with a tail that was cut off. A prefix that is being written always has such a match.
+Reads above 64 KiB left only a silent tail, and the stripes of long reads had a second mechanism with its own probes.
+
+## The server
+
+A member waited because the tail might have returned the record. So the tail now tells a member before it returns one, in the confirmation that each read needs anyway. It is a quorum read with a write-back.
+
+| Option | Result |
+| --- | --- |
+| Return a record that the head and the middle both hold | Rejected: it is not committed, and the tail may lack it when it resumes |
+| The tail waits until a batch header shows that the head knows the watermark | Rejected: a read after a receipt would wait up to 20 ms |
+| Confirmations carry watermarks both ways, and the tail answers at the one that it sent | Chosen. It adds no message |
+| Feed those watermarks into the replica | Rejected: they would reach the commit protocol, which needs none of them |
+
+The first draft let a repairing member send its watermark too. That one can exceed the tail's, so another member would have returned bytes that the tail denies. Reading the draft found it, before any test.
+
+Three cases keep the wait of the design above:
+
+- An epoch without marks. Only marks show that no server is of 2f5e6884, whose tail shares nothing. That includes every chain with a hard log disk.
+- Two members up to the tail. The tail would otherwise need a stalled head for each new record.
+- A member that has heard neither the tail nor all others before it.
+
+The cost: an object's lookup used to overlap its confirmation, and now follows it. That adds a round trip within the chain to a lookup that asks an earlier owner. It was not measured.
+
+## The client
+
+A stripe is now only a preference for a member, and takes the path of every other read. The probes of the members before the tail are gone, so a paused one costs a stripe 500 ms instead of about 200.
+
+| Rule for a large read | Longest 8 MiB read, s |
+| --- | --- |
+| Leave only a silent tail (before) | 1.6, 2.2, 2.6; median 0.4 |
+| Also ask another member after 500 ms without data on the connection, and avoid a member that was three times slower | 0.75, 1.4, 1.8; median 0.02 |
+| Also once another member has delivered four times faster than the tail can have: **chosen** | 0.62, 0.70, 0.79, 0.94 |
+
+The tail ran for 10 ms of every 100, under 25 reads a second with TLS, on a shared machine. The second rule is not enough, because such a tail keeps sending a little.
+Comparing latencies instead of rates was not built: on a slow link of the client, one piece on an idle connection overtakes twenty that are queued on the tail's.
+A client with one read in flight has nothing to compare, so that read stays on a slow link, and only the next one moves.
+In a pause of 2.5 s, the longest read took 0.3 to 0.4 s before and after.
+
+The longest request while the tail fails under 2,100 appends/s, in single runs on the shared machine, in ms:
+
+| Fault | Read | Object | Listing | Listing before |
+| --- | --- | --- | --- | --- |
+| A pause of 2 s | 82 | 69 | 163 | 1,895 |
+| A lasting pause | 74 | 86 | 84 | 67 |
+| It runs for 10 ms of every 100 | 154 | 129 | 215 | 326 |
+| It is cut off | 100 | 157 | 152 | 193 |
+
+The old listing waited only if a `put` to its directory had reached the members when the tail stopped, which happened in one of these runs.

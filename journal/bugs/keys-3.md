@@ -11,3 +11,6 @@
   A member that still commits or sends heartbeats now has 5 s, which gave 2 of 8. The cause is still not traced.
 - **Cost:** In one traced run of the first version, the readers got about half of the link's rate right after the first stalls, and all of it 27 s later. The limit now grows faster. A stall for another reason, such as the loss of a peer, can pace many readers in the same way.
 - **Limits:** The fix reacts to loss, and sees only this server's readers. It does not help if other traffic fills a shared link.
+- **The remaining removals are not caused by the link.** Four copies on 4 cores removed a member in 6 of 8 runs, and in 4 of 4 with `--control`, where packets between servers bypass the queue.
+  The script's reader processes starve the servers: a timer of 200 ms took up to 4.3 s, in which the tail ran for under 0.2 s and at most 4 readers had a backlog. That is a pause beyond the failure timeout.
+  With the readers at `SCHED_IDLE`, two copies at once removed nobody in 8 runs of 12 s, and the slowest append took 3.3 s. The script is unchanged.
