@@ -1,6 +1,11 @@
 package placement
 
-import "time"
+import (
+	"os"
+	"time"
+)
+
+var mode = os.Getenv("SPILL")
 
 // See journal/member-reads.md.
 const (
@@ -28,7 +33,11 @@ type ReaderSelector struct {
 
 // Select returns a rank below memberCount. Another member than the tail must be a third faster.
 func (s *ReaderSelector) Select(memberCount int) (rank int) {
-	if s.latencies[0] < spillLatency {
+	if mode == "even" {
+		s.readCount++
+		return s.readCount % memberCount
+	}
+	if mode == "tail" || s.latencies[0] < spillLatency {
 		return 0
 	}
 	bestLatency := s.latencies[0] * 2 / 3
