@@ -1,11 +1,6 @@
 package placement
 
-import (
-	"os"
-	"time"
-)
-
-var mode = os.Getenv("SPILL")
+import "time"
 
 // See journal/member-reads.md.
 const (
@@ -33,11 +28,7 @@ type ReaderSelector struct {
 
 // Select returns a rank below memberCount. Another member than the tail must be a third faster.
 func (s *ReaderSelector) Select(memberCount int) (rank int) {
-	if mode == "even" {
-		s.readCount++
-		return s.readCount % memberCount
-	}
-	if mode == "tail" || s.latencies[0] < spillLatency {
+	if s.latencies[0] < spillLatency {
 		return 0
 	}
 	bestLatency := s.latencies[0] * 2 / 3

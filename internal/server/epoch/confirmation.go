@@ -3,7 +3,6 @@ package epoch
 import (
 	"bytes"
 	"context"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,10 +23,9 @@ const (
 
 // confirmer runs one confirmation at a time.
 type confirmer struct {
-	mutex    sync.Mutex
-	waiters  []confirmationWaiter
-	running  int
-	starting bool
+	mutex     sync.Mutex
+	waiters   []confirmationWaiter
+	isRunning bool
 	// startedCount rises whenever waiters is taken.
 	startedCount atomic.Uint64
 	// usedRegistry belongs to the running task. It skips registryDelay while a
@@ -44,18 +42,12 @@ type confirmationWaiter struct {
 // this call has shown that view's epoch is current, and with a WrongEpoch error
 // otherwise. done must not block.
 func (t *Tracker) StartConfirmation(view *View, done func(err error)) {
-	if mode == "none" {
-		view.raiseSharedWatermark(view.Replica.Watermark())
-		done(nil)
-		return
-	}
 	c := &t.confirmer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.waiters = append(c.waiters, confirmationWaiter{view, done})
-	if c.running == 0 || mode == "2" && c.running < 2 && len(c.waiters) >= 16 && !c.starting {
-		c.running++
-		c.starting = true
+	if !c.isRunning {
+		c.isRunning = true
 		t.Runtime.Go(t.runConfirmations)
 	}
 }
@@ -78,10 +70,7 @@ func (t *Tracker) runConfirmations() {
 	for c := &t.confirmer; ; {
 		c.mutex.Lock()
 		waiters := c.waiters
-		c.waiters, c.starting = make([]confirmationWaiter, 0, len(waiters)), false
-		if len(waiters) == 0 {
-			c.running--
-		}
+		c.waiters, c.isRunning = nil, len(waiters) > 0
 		c.startedCount.Add(1)
 		c.mutex.Unlock()
 		if len(waiters) == 0 {
@@ -232,5 +221,3 @@ func (c *confirmation) abandonCalls() {
 		body.Release()
 	}
 }
-
-var mode = os.Getenv("CONF")
