@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints one line for each main figure of one chain, in about 2 minutes. To find a regression,
+# Prints one line for each main figure of one chain, in about 3 minutes. To find a regression,
 # run it with two binaries in turn, at least three times. Needs jq, 20,000 descriptors and 60 GB of tmpfs.
 # Usage: main-figures.sh BINARY TMPFS_DIRECTORY DISK_DIRECTORY [CASE_PATTERN]
 set -euo pipefail
@@ -10,7 +10,7 @@ production_flags="--secure --archive-disks 2"
 measure_case() {
   [[ $1 =~ $case_pattern ]] || return 0
   printf '%s: ' "$1"
-  DEV_FLAGS=$2 "$(dirname "$0")/measure.sh" "$binary" "$3" 1 "$4" --verify-every "${VERIFY_INTERVAL:-20}" "${@:5}"
+  DEV_FLAGS=$2 "$(dirname "$0")/measure.sh" "$binary" "$3" 1 "$4" --verify-every 20 "${@:5}"
 }
 
 measure_case 4k "" "$tmpfs_directory" 8 --profile 4k --connections 512 --zipf 1
@@ -21,5 +21,9 @@ measure_case 8m-tls "$production_flags" "$tmpfs_directory" 6 --profile 8m --conn
 measure_case reads-tls "$production_flags" "$tmpfs_directory" 8 --profile 4k --connections 256 --read-fraction 1 --data-set-bytes 1GB
 measure_case reads-pipelined-tls "$production_flags" "$tmpfs_directory" 8 --profile 4k --connections 64 --in-flight 16 --read-fraction 1 --data-set-bytes 1GB
 PROCESS_COUNT=2 measure_case 9000-tls --secure "$tmpfs_directory" 20 --profile mixed --connections 4500 --zipf 1
-# The ingest is half of mixed-tls. The reads have twice its bytes, and go to random earlier blobs.
-VERIFY_INTERVAL=1 measure_case reads-beside-ingest "$production_flags" "$tmpfs_directory" 20 --profile mixed --connections 512 --zipf 1 --rate "${INGEST_RATE:-40000}" --read-fraction 0.667
+# The ingest is half of mixed-tls. Other processes read twice its bytes, in ranges of 1 MiB or in single blobs.
+reader_flags="--profile mixed --read-fraction 1"
+READER_FLAGS="$reader_flags --connections 64 --data-set-bytes 1GB --read-bytes 1MiB --rate 1100" \
+  measure_case ranges-beside-ingest "$production_flags" "$tmpfs_directory" 20 --profile mixed --connections 512 --zipf 1 --rate 40000
+READER_FLAGS="$reader_flags --connections 128 --data-set-bytes 500MB --rate 40000" PROCESS_COUNT=2 \
+  measure_case blobs-beside-ingest "$production_flags" "$tmpfs_directory" 20 --profile mixed --connections 256 --zipf 1 --rate 20000

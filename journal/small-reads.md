@@ -51,3 +51,20 @@ The loops lose a little with pipelined clients. The switches are in the commit "
 
 Even without confirmations the servers need 40 µs. Confirmations cost a quarter of the rate, mostly as waiting: a read waits for up to two round trips, and the loops sleep and wake meanwhile.
 A lease would remove that, but would make P4 depend on a clock. The client needs 48 µs against the prototype's 31. Its profile is flat beyond the system calls, and it was not changed.
+
+## Reads beside ingest
+
+The target is twice the bytes of an ingest at half of the capacity, with a p99 of 50 ms. The ingest was 40,000 mixed appends/s, or 535 MB/s, with TLS. Runs took 6 s, which is too short for the archiver to start.
+In two of three rounds the VM's processors waited 60 to 160 s per run for its host. Their figures are in parentheses.
+
+| Reads | Read MB/s | Read p99, ms | Append p99, ms |
+| --- | --- | --- | --- |
+| None | | | 16 (25, 40) |
+| Ranges of 1 MiB, from another process | 1,860 (1,710, 1,840) | 20 (116, 1,910) | 13 (5,580, 6,140) |
+| 80,000 single blobs/s, from other processes | 1,089 (843, 1,076) | **196** (650, 4,090) | 172 (179, 6,230) |
+| The same in the writers' process, at most 4 in flight per connection | 964 (412, 701) | **264** (2,610, 6,460) | 268 (2,620, 6,470) |
+
+Single blobs miss. The servers then use 13 of the 32 processors, and the clients share the rest. Whether the servers or the clients cause the tail was not traced.
+
+The first runs gave 29,000 appends/s with equal latencies for reads and appends: one task of `bench` started at most 90,000 operations a second. With several tasks and no bound on the
+operations in flight, one process fell to 20,000 appends/s and stayed there, while 37% of the processors were idle. The cause of that collapse was not found. Its appends waited longer than its reads.
