@@ -21,7 +21,7 @@ of one request per packet there: a `sendmsg` on loopback includes the receiver's
 
 - **Reads from RAM.** A cache finds a run by file and offset without the catalog, and `Store.ReadCached` reads it without blocking. Anything else takes the old path, which fills the cache. It costs up to 32 MiB more,
   and an uncached read one more `cachestat`; the latter was not timed. A table of decoded blocks was rejected, since each cold read would decode 128 records.
-- **A few tasks per confirmation** answered those reads in turn, until the event loops replaced them.
+- **A few tasks per confirmation** answered those reads in turn. They are the default, since the [event loops](event-loops.md) are off.
 - **A later spill.** Clients left a tail that needed over 0.5 ms, which it always does under load. Each member that serves reads runs its own confirmations, for few reads. The threshold is now 5 ms.
   This was not measured on separate machines, where a spill adds processors.
 - **One batch per event loop and confirmation.** Posting each read by itself woke a loop for each, from the one task that confirms.
@@ -42,8 +42,8 @@ In a later session of the VM, whose first runs lost much time to its host:
 
 | Version | 256 connections | 64 connections with 16 reads each |
 | --- | --- | --- |
-| Reads from RAM by a few tasks, later spill | 99, 142, 172 at 57 to 71 | 236, 272, 308 at 44 to 48 |
-| Batches on the event loops: **chosen** | 144, 192, 203 at 47 to 63 | 226, 270, 281 at 47 to 51 |
+| Reads from RAM by a few tasks, later spill: **the default** | 99, 142, 172 at 57 to 71 | 236, 272, 308 at 44 to 48 |
+| Batches on the event loops | 144, 192, 203 at 47 to 63 | 226, 270, 281 at 47 to 51 |
 
 The loops lose a little with pipelined clients. The switches are in the commit "Prototype: switches for confirmations and the choice of a member".
 
@@ -54,7 +54,7 @@ A lease would remove that, but would make P4 depend on a clock. The client needs
 
 ## Reads beside ingest
 
-The target is twice the bytes of an ingest at half of the capacity, with a p99 of 50 ms. The ingest was 40,000 mixed appends/s, or 535 MB/s, with TLS. Runs took 6 s, which is too short for the archiver to start.
+The target is twice the bytes of an ingest at half of the capacity, with a p99 of 50 ms. The ingest was 40,000 mixed appends/s, or 535 MB/s, with TLS. Runs took 6 s, which is too short for the archiver to start, with the event loops on.
 In two of three rounds the VM's processors waited 60 to 160 s per run for its host. Their figures are in parentheses.
 
 | Reads | Read MB/s | Read p99, ms | Append p99, ms |

@@ -64,12 +64,7 @@ func (t *Tail) startSmallRead(read dataRead) {
 		t.batchRead(loop, view, read)
 		return
 	}
-	t.serveConfirmed(read.request, read.Epoch, func(view *epoch.View) error {
-		if t.replyFromCache(view, read) {
-			return nil
-		}
-		return t.serveRead(view, read)
-	})
+	t.confirmEpoch(read.request, read.Epoch, func(view *epoch.View) { t.enqueueRead(confirmedRead{read, view}) })
 }
 
 func (t *Tail) batchRead(loop eventLoop, view *epoch.View, read dataRead) {

@@ -86,13 +86,22 @@ func TestReadJoinsNoConfirmationThatHasStarted(t *testing.T) {
 }
 
 func TestCachedReadsDoNotWaitForUncachedOnes(t *testing.T) {
-	servertest.RunCase(t, "interleaved", func(t *testing.T) {
+	checkInterleavedReads(t, "event loop", &serialLoop{})
+	checkInterleavedReads(t, "tasks", nil)
+}
+
+func checkInterleavedReads(t *testing.T, name string, loop eventLoop) {
+	servertest.RunCase(t, name, func(t *testing.T) {
 		base, tail := newFixture(t, "b")
 		f := partlyCachedFixture{base, make(chan struct{})}
 		tail.Finder = f
-		loop := &serialLoop{}
 		client := servertest.Connect(t, func(request *transport.Request) {
-			tail.batchRead(loop, f.view, dataRead{ReadRequest: &protocol.ReadRequest{Name: f.file, Offset: uint64(request.Body.Bytes[0]), Length: 1}, request: request})
+			read := &protocol.ReadRequest{Name: f.file, Offset: uint64(request.Body.Bytes[0]), Length: 1}
+			if loop == nil {
+				tail.Read(request, read, true)
+			} else {
+				tail.batchRead(loop, f.view, dataRead{ReadRequest: read, request: request})
+			}
 		})
 		var readersByOffset [2]sync.WaitGroup
 		for index := range 400 {

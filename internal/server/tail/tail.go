@@ -35,6 +35,7 @@ type Tail struct {
 	Config
 	// batchers maps an eventLoop to its *readBatcher.
 	batchers sync.Map
+	queue    readQueue
 }
 
 // New returns the read path of a server.
@@ -42,15 +43,20 @@ func New(config Config) *Tail { return &Tail{Config: config} }
 
 // serveConfirmed runs serve on its own task once the epoch requested is confirmed. serve replies unless it returns an error.
 func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
+	t.confirmEpoch(request, requested, func(view *epoch.View) { t.startTask(request, func() error { return serve(view) }) })
+}
+
+// confirmEpoch calls onConfirmed, which must not block, once the epoch requested is confirmed. Otherwise it fails request.
+func (t *Tail) confirmEpoch(request *transport.Request, requested cluster.EpochID, onConfirmed func(view *epoch.View)) {
 	if view := t.Epochs.TryAdmit(requested); view != nil {
-		t.serveAdmitted(request, view, serve)
+		t.confirmView(request, view, onConfirmed)
 		return
 	}
 	t.Runtime.Go(func() {
 		if view, err := t.Epochs.Admit(requested); err != nil {
 			request.Fail(err)
 		} else {
-			t.serveAdmitted(request, view, serve)
+			t.confirmView(request, view, onConfirmed)
 		}
 	})
 }
@@ -65,7 +71,7 @@ func (t *Tail) startTask(request *transport.Request, serve func() error) {
 	})
 }
 
-func (t *Tail) serveAdmitted(request *transport.Request, view *epoch.View, serve func(view *epoch.View) error) {
+func (t *Tail) confirmView(request *transport.Request, view *epoch.View, onConfirmed func(view *epoch.View)) {
 	if err := t.checkRole(view); err != nil {
 		request.Fail(err)
 		return
@@ -74,7 +80,7 @@ func (t *Tail) serveAdmitted(request *transport.Request, view *epoch.View, serve
 		if err != nil {
 			request.Fail(err)
 		} else {
-			t.startTask(request, func() error { return serve(view) })
+			onConfirmed(view)
 		}
 	})
 }
