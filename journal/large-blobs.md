@@ -69,6 +69,21 @@ was 814 to 1,047 ms before and 755 to 1,060 after.
 
 One stream at 252 MB/s on 2 chains and 5 busy cores, with a head or tail paused, killed or slowed: the longest frame took 116 to 445 ms, against 100 to 478 before (one run of each of the six).
 
+## All changes together
+
+Three alternating rounds of `streams.sh` (8 GB) and `main-figures.sh`, which include each run's start. The host was busy in the first two.
+
+| Case | Before | After | Target |
+| --- | --- | --- | --- |
+| One stream on 4 chains, MB/s | 2,007; 1,973; 1,987 | 2,153; 1,985; 2,253 | 5,000: missed |
+| Its p99, ms | 202; 184; 175 | **359; 267; 277** | |
+| One chain, 8 MiB, archive disks, MB/s | 1,618; 1,574; 1,601 | 1,649; 1,710; 1,748 | 2,000: missed |
+| Its servers' CPU per append, ms | 96; 96; 96 | 95; 95; 94 | |
+| Mixed with archive disks, µs per append | 228; 227; 224 | 223; 226; 223 | 100: missed |
+
+So the gain is 7 to 8%, less than in the middle of a run, and a saturated stream's p99 is half again as long. Its cause was not examined.
+The archiver's saving hardly shows here. Beside it one chain falls from about 2,260 to 1,780 MB/s in the runs without a start, and the servers take 12.2 instead of 8.9 ns per byte.
+
 ## What failed
 
 Single runs, with four connections, beside 2,425 to 2,496 MB/s on 4 chains and 2,009 to 2,067 on one. The commit "Add switches to measure the costs of large blobs" has them.
