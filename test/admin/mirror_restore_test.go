@@ -291,8 +291,9 @@ func TestSyncStoresAgainWhatARestoreHasLost(t *testing.T) {
 	c.killAgent()
 	syncAndCompare := func() {
 		c.Run("sync", "root", "lab/runs", "--runs", "--marker", "done", "--settle", "0s", "--state-dir", "state")
-		c.Run("sync", "root/run", "lab/files", "--assume-complete", "--settle", "0s", "--state-dir", "state")
 		c.Run("compare", "root/run", "lab/runs/run")
+		c.runShell(`: >watch.log; timeout 30 chainstore sync root/run lab/files --watch --assume-complete --settle 0s --state-dir state >watch.log 2>&1 &
+			while kill -0 $! && [ "$(grep -c '^stored' watch.log)" != 2 ]; do sleep 0.1; done; kill $!; wait`)
 		c.Run("compare", "root/run", "lab/files")
 	}
 	syncAndCompare()

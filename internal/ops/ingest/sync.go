@@ -201,9 +201,9 @@ func (s *syncer) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// With a marker, each name is checked again before it is bound.
+	// A single pass compares every file again, and so does a marker.
 	var losses string
-	if s.gate == nil {
+	if s.gate == nil && s.config.IsWatching {
 		if losses, err = fetchLossDigest(ctx, s.Copier.Client); err != nil {
 			return err
 		}
