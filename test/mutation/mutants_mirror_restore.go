@@ -13,11 +13,11 @@ var (
 
 // Mutants of repair and restore from the off-site mirror.
 var _ = registerMutants([]mutant{
-	{"R27", "sync trusts its record of a run after a restore", testID{"test/admin", "TestSyncStoresAgainWhatARestoreHasLost"}, []edit{
-		{"ops/ingest/runattempt.go", "config, files, losses)", `config, files, "")`},
+	{"R27", "sync trusts its record of a run after a restore", testID{"test/admin", "TestSyncServicesOutlastARestore"}, []edit{
+		{"ops/ingest/runattempt.go", "markerPath, files, losses)", `markerPath, files, "")`},
 	}},
-	{"R27", "sync trusts its record of a file after a restore", testID{"test/admin", "TestSyncStoresAgainWhatARestoreHasLost"}, []edit{
-		{"ops/ingest/index.go", "path + losses", "path"},
+	{"R27", "sync trusts its record of a file after a restore", testID{"test/admin", "TestSyncServicesOutlastARestore"}, []edit{
+		{"ops/ingest/index.go", "x.file.Name() + losses", "x.file.Name()"},
 	}},
 	{"R21", "A pack that every server has damaged is uploaded after each read", testID{"test/cli", "TestOnlyTheFlagAcceptsAMirrorThatMayLackReadableBlobs"}, []edit{
 		{"mirror/logreader/pack.go", "opened.damage != nil || !entry.isIncomplete", "true"},

@@ -80,6 +80,14 @@ func (s *syncer) follow(ctx context.Context) error {
 		watcher = f.newTreeWatcher()
 		defer watcher.close()
 	}
+	// With a marker no name is stored here, so a loss invalidates nothing.
+	if s.config.IsWatching && s.gate == nil {
+		monitorCtx, cancel := context.WithCancel(ctx)
+		var monitor sync.WaitGroup
+		defer monitor.Wait()
+		defer cancel()
+		monitor.Go(func() { f.stopOnLoss(monitorCtx) })
+	}
 	for entry := range s.walk(".", watcher.watchDirectory, nil) {
 		if file := f.observe(entry, 0); file != nil {
 			f.startIfSettled(entry, file)

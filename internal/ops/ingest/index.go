@@ -62,13 +62,12 @@ type index struct {
 	members map[fingerprint]struct{}
 }
 
-// openIndex ignores the entries that were added under another result of fetchLossDigest.
-func openIndex(path, losses string) (*index, error) {
+func openIndex(path string) (*index, error) {
 	file, err := transfer.OpenStateFile(path)
 	if err != nil {
 		return nil, err
 	}
-	x := &index{scope: path + losses, file: file, members: map[fingerprint]struct{}{}}
+	x := &index{scope: path, file: file, members: map[fingerprint]struct{}{}}
 	var member fingerprint
 	reader := bufio.NewReader(file)
 	for sizeBytes := int64(0); ; sizeBytes += int64(len(member)) {
@@ -81,6 +80,9 @@ func openIndex(path, losses string) (*index, error) {
 		x.members[member] = struct{}{}
 	}
 }
+
+// setLosses hides the entries that were added under another result of fetchLossDigest. No other call may overlap with it.
+func (x *index) setLosses(losses string) { x.scope = x.file.Name() + losses }
 
 func (x *index) contains(entry transfer.Entry) bool {
 	member := computeFingerprint(x.scope, entry)

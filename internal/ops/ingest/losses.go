@@ -6,14 +6,17 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 )
 
-// lossRefreshInterval bounds the requests of a watching SyncRuns, each of which goes to several servers.
-const lossRefreshInterval = time.Minute
+// lossRefreshInterval bounds the requests of a watching Sync or SyncRuns, each of which goes to several servers.
+const lossRefreshInterval = 20 * time.Second
+
+var errLossDeclared = errors.New("the cluster was restored or has declared a loss, so each file will be compared again")
 
 // fetchLossDigest returns a value that changes with each restore, lost range and waiver of the cluster. Without any it is empty.
 func fetchLossDigest(ctx context.Context, store *client.Client) (string, error) {
@@ -30,9 +33,34 @@ func fetchLossDigest(ctx context.Context, store *client.Client) (string, error) 
 	if len(losses) == 0 {
 		return "", nil
 	}
+	// Two restores of a site from one recovery point may differ only in the generation.
+	if clusterMap.Mirror != nil {
+		losses = append(losses, clusterMap.Mirror.Generation)
+	}
 	encoded, err := json.Marshal(losses)
 	digest := sha256.Sum256(encoded)
 	return string(digest[:]), err
+}
+
+// applyLosses discards what s knows to be stored, if the cluster's losses have changed. No upload may be running.
+func (s *syncer) applyLosses(ctx context.Context) error {
+	losses, err := fetchLossDigest(ctx, s.Copier.Client)
+	if err != nil || losses == s.losses {
+		return err
+	}
+	s.losses, s.bound, s.refusal = losses, fingerprintSet{}, nil
+	s.hasClaimed.Store(false)
+	s.index.setLosses(losses)
+	return nil
+}
+
+// stopOnLoss stops f with errLossDeclared once the cluster's losses have changed. It returns when ctx ends.
+func (f *follower) stopOnLoss(ctx context.Context) {
+	for sleep(ctx, lossRefreshInterval) == nil {
+		if losses, err := fetchLossDigest(ctx, f.Copier.Client); err == nil && losses != f.losses {
+			f.group.Stop(errLossDeclared)
+		}
+	}
 }
 
 // lossCache shares the result of fetchLossDigest among the runs. It is safe for concurrent use.

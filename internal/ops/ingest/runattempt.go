@@ -54,8 +54,8 @@ func (s *runScheduler) lacksMarker(run *trackedRun) (isMissing bool) {
 	return isMissing
 }
 
-// computeTreeDigest returns the digest of the versions of the selected files.
-func computeTreeDigest(ctx context.Context, config SyncConfig) (digest fingerprint, err error) {
+// computeTreeDigest returns the digest of the versions of the selected files, and the path of a marker among them.
+func computeTreeDigest(ctx context.Context, config SyncConfig) (digest fingerprint, markerPath string, err error) {
 	err = withSyncer(config, func(s *syncer) error {
 		files := fingerprintSet{}
 		for entry := range s.walk(".", nil, nil) {
@@ -63,11 +63,14 @@ func computeTreeDigest(ctx context.Context, config SyncConfig) (digest fingerpri
 				return context.Cause(ctx)
 			}
 			files.add(entry)
+			if s.gate.isMarkerFile(entry) {
+				markerPath = entry.Path
+			}
 		}
 		digest = files.computeDigest()
 		return nil
 	})
-	return digest, err
+	return digest, markerPath, err
 }
 
 // storeRun sets the outcome of attempt. It reads no file of a tree for which the previous result is final.
@@ -76,7 +79,7 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	config := s.newRunConfig(run)
 	config.IsWatching = attempt.isWatching
 	start := time.Now()
-	files, err := computeTreeDigest(ctx, config)
+	files, markerPath, err := computeTreeDigest(ctx, config)
 	attempt.scanDuration = time.Since(start)
 	losses, lossErr := s.losses.fetchDigest(ctx, s.Copier.Client)
 	// An outage does not revoke the previous result.
@@ -85,7 +88,7 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	}
 	result := RunResult{Path: run.path, Name: config.Name}
 	if err = cmp.Or(err, lossErr); err == nil {
-		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, files, losses)
+		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, markerPath, files, losses)
 	}
 	run.losses = losses
 	run.files = fingerprint{}
@@ -109,7 +112,7 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 
 // syncUnlessRecorded is Sync, unless the state directory has files as the digest of the stored run, and losses as that of the cluster.
 // The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
-func syncUnlessRecorded(ctx context.Context, config SyncConfig, files fingerprint, losses string) (Status, Summary, error) {
+func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath string, files fingerprint, losses string) (Status, Summary, error) {
 	if config.IsDryRun {
 		summary, err := Sync(ctx, config)
 		return StatusPlanned, summary, err
@@ -119,7 +122,14 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, files fingerprin
 		return StatusFailed, Summary{}, err
 	}
 	if recorded, err := os.ReadFile(recordPath); err == nil && string(recorded) == string(files[:])+losses {
-		return StatusEqual, Summary{Counts: map[Status]int64{}, storedFiles: files}, nil
+		// The lookup covers a loss that is not declared yet. Sync repairs or reports any other failure of it.
+		_, err := config.Copier.Client.StatObject(ctx, config.Name+"/"+markerPath)
+		if err == nil {
+			return StatusEqual, Summary{Counts: map[Status]int64{}, storedFiles: files}, nil
+		}
+		if transfer.IsOutage(err) {
+			return StatusFailed, Summary{}, err
+		}
 	}
 	summary, err := Sync(ctx, config)
 	if err != nil {

@@ -50,6 +50,8 @@ type syncer struct {
 	config    SyncConfig
 	temporary Filter
 	index     *index
+	// losses is the result of fetchLossDigest for which index, bound, hasClaimed and refusal are valid.
+	losses string
 	// gate is nil without a marker.
 	gate *markerGate
 	// bound has the files that this process has stored or compared since the marker appeared.
@@ -133,7 +135,7 @@ func (s *syncer) storeTree(ctx context.Context) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		start := time.Now()
 		err := s.synchronize(ctx)
-		if !config.IsWatching || !transfer.IsOutage(err) || ctx.Err() != nil {
+		if !config.IsWatching || !transfer.IsOutage(err) && !errors.Is(err, errLossDeclared) || ctx.Err() != nil {
 			return err
 		}
 		if time.Since(start) > 10*maxRetryDelay {
@@ -171,10 +173,16 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// synchronize does the work of Sync until the first outage.
+// synchronize does the work of Sync until the first outage or declared loss.
 func (s *syncer) synchronize(ctx context.Context) error {
 	if err := s.connect(ctx); err != nil {
 		return err
+	}
+	// A single pass compares every file again, and ends at an outage.
+	if s.config.IsWatching {
+		if err := s.applyLosses(ctx); err != nil {
+			return err
+		}
 	}
 	if s.gate != nil {
 		return s.synchronizeWithMarker(ctx)
@@ -201,14 +209,7 @@ func (s *syncer) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A single pass compares every file again, and so does a marker.
-	var losses string
-	if s.gate == nil && s.config.IsWatching {
-		if losses, err = fetchLossDigest(ctx, s.Copier.Client); err != nil {
-			return err
-		}
-	}
-	if s.index, err = openIndex(path, losses); err != nil {
+	if s.index, err = openIndex(path); err != nil {
 		return fmt.Errorf("%w; give --state-dir a writable directory", err)
 	}
 	return nil
