@@ -73,21 +73,14 @@ func (t *Tail) answerQueuedReads() {
 		switch {
 		case read.request == nil || t.replyFromCache(read.view, read.dataRead):
 		case isLast:
-			t.serveUncached(read)
+			if err := t.serveRead(read.view, read.dataRead); err != nil {
+				read.request.Fail(err)
+			}
 		default:
-			t.Runtime.Go(func() {
-				platform.GrowStack()
-				t.serveUncached(read)
-			})
+			t.startTask(read.request, func() error { return t.serveRead(read.view, read.dataRead) })
 		}
 		if isLast {
 			return
 		}
-	}
-}
-
-func (t *Tail) serveUncached(read confirmedRead) {
-	if err := t.serveRead(read.view, read.dataRead); err != nil {
-		read.request.Fail(err)
 	}
 }
