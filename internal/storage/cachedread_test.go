@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -119,6 +120,7 @@ func TestReadCachedReturnsOnlyVisibleVerifiedBytes(t *testing.T) {
 			m.config.SegmentBytes = 2 * m.log.length()
 			m.start()
 			m.writeLog(m.log)
+			synctest.Wait() // Reads that precede the indexing of their batch fill no cache.
 		},
 		"closed segments": (*archiveMachine).writeUnarchived,
 		"packs":           (*archiveMachine).writeArchived,

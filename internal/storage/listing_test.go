@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -139,6 +140,7 @@ func TestListingsNeedOnlyTheCatalog(t *testing.T) {
 			m.sealLog()
 			m.StartArchiver()
 			time.Sleep(time.Second) // The background task would start later.
+			synctest.Wait()         // A task that is due at the same instant must not count as a read of a listing.
 			m.log.acknowledged = rangeset.Set{{End: m.log.visibleLength}}
 			m.checkListings("in new packs", true)
 			m.checkArchived()
