@@ -163,3 +163,19 @@ One large HTTP read runs at 2.2 GB/s, which is about what one loopback connectio
 | --- | --- | --- | --- |
 | 4 KiB, 256 connections | 70,500/s (66,500) | 62,800/s (62,500) | 69 / 86 µs |
 | 8 MiB, 8 connections | 1,088 MB/s (1,060) | 763 MB/s (733) | 44 / 61 ms |
+
+## 6aaa4cb9 beside 2f5e6884
+
+`main-figures.sh` alternated three times on a 32-core VM. docs/performance.md has the medians of 6aaa4cb9. This host was 5 to 13% slower for 2f5e6884 and NATS than that of the figures at 1fd9f2c2, which were
+171,000 appends/s on tmpfs, 92,000 on disk, 91,900 with 9,000 connections, 1,035 MB/s mixed, 1,650 MB/s of 8 MiB, and 164,000 reads/s at 92 µs. So only the reads, the large blobs and the stream (2.0 GB/s then) have gained.
+
+| Case | 2f5e6884 | 6aaa4cb9 | NATS |
+| --- | --- | --- | --- |
+| 4 KiB, tmpfs, thousand appends/s | 89, 84, 85 | 159, 156, 134 | 122, 116, 116 |
+| 4 KiB, disk | | 87, 80, 84 | 39, 34, 37 |
+| One client, disk, p50 in ms | | 1.30, 1.19, 1.23 | 1.61, 1.88, 1.67 |
+| Mixed, TLS, archive disks, MB/s | 503, 563, 563 | 876, 1,005, 1,042 | |
+| 8 MiB, TLS | 846, 798, 816 | 1,674, 1,717, 1,736 | |
+| Reads, thousand/s | 121, 109, 89 | 175, 147, 174 | |
+| Their CPU, µs | 108, 117, 122 | 53, 60, 53 | |
+| A stream on 4 chains, MB/s | | 2,355, 2,188, 2,390 | |

@@ -43,14 +43,30 @@ highest steal time among their three machines (correlation -0.74). That causes n
 
 So a closed loop is within twice the limit, and only fewer packets would bring it closer here.
 
+### At 573b6a19
+
+That commit has extra connections for large blobs, verification on arrival, fewer locks in the head, and the client's changes for outages. It alternated with 8e288490 on new machines, whose relay carried a median of 232 MB/s per chain, for a limit of about 13 s.
+
+| Ingest, s | Half | 90% | Last | One append: p50; p99, ms | Heads: computing; tunnel; steal; idle, % |
+| --- | --- | --- | --- | --- | --- |
+| 573b6a19 | 21.1 | 22.7 | 22.9 | 35; 138 | 14; 16; 13; 53 |
+| 8e288490 | 21.2 | 22.4 | 23.0 | 35; 148 | 14; 17; 17; 52 |
+| 573b6a19 | 21.5 | 22.9 | 24.1 | 34; 150 | 13; 16; 20; 51 |
+| 8e288490 | 18.3 | 19.5 | 22.0 | 29; 127 | 18; 18; 9; 54 |
+| 573b6a19 | 18.9 | 20.3 | 22.4 | 32; 124 | 17; 18; 10; 55 |
+
+**Nothing changed beyond the noise**, which follows the steal time. What stands in the way here is packets: a head's tunnel passed 11,000 a second for the relay's 239 MB/s, and 32,000 for the job's 133.
+On one machine, [event-loops.md](event-loops.md) and [large-blobs.md](large-blobs.md) show what limits a chain.
+
 ## Traffic that it handles badly
 
-Instruments do not wait for each other. The same machines were offered 150,000 appends/s in an open loop for a minute, from 20,000 connections, through three pauses of 2 s, a crash of a head and its repair.
+Instruments do not wait for each other. The first machines were offered 150,000 appends/s in an open loop for a minute, from 20,000 connections, through three pauses of 2 s, a crash of a head and its repair.
 
 | At 8e288490 | p50 | p99 | p99.9 | Longest | Mean in the head | Bytes received per append by a client |
 | --- | --- | --- | --- | --- | --- | --- |
 | 4 KiB, 614 MB/s | 11 ms | 108 ms | 283 ms | 1.6 s | 11 ms | 270 |
 | Mixed, 2,004 MB/s | 35 ms | 622 ms | 1,410 ms | **32 s** | 94 ms | 690 |
+| 4 KiB at 573b6a19, on the second machines | 13 ms | 98 ms | 317 ms | 0.9 s | 12 ms | 290 |
 
 The percentiles are those of the median process. No append failed. The mixed load is 71% of what the closed loop took, yet its latency was high in every second, with or without a fault.
 The slowest chains cannot take an equal share, and clients leave them only when their appends are late. One load machine with 25% steal time fell 32 s behind.
