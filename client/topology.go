@@ -19,7 +19,7 @@ const (
 	// mapRefreshInterval is the mean time between map refreshes of an active client.
 	mapRefreshInterval = time.Minute
 	// While a chain is silent, a refresh tries up to roundLength servers in each failureRefreshInterval.
-	failureRefreshInterval = 5 * time.Second
+	failureRefreshInterval = 6 * time.Second
 	// refusalTimeout ends the first discovery if every endpoint refuses or closes connections.
 	// A write goes on waiting for servers that are not listening.
 	refusalTimeout = 2 * time.Second
