@@ -33,7 +33,7 @@ func TestRestartOfAFleetCostsFewDialsAndConnections(t *testing.T) {
 	const (
 		chainCount, appendCount                  = 100, 30
 		downTime, sealedTime                     = 20 * time.Second, 6 * time.Second
-		maxDialCount, maxConnectionCount, maxLag = 180, 6, 100 * time.Millisecond
+		maxDialCount, maxConnectionCount, maxLag = 200, 6, 100 * time.Millisecond
 	)
 	runMockWithLoad(t, chainCount, func(m *mockCluster, _ *Client) {
 		sockets := &countingNetwork{Network: m.sockets}

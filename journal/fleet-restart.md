@@ -32,7 +32,8 @@ itself, which left two nodes for 8 to 14 s. **The margin to P5's 15 s is small o
 With 12 of 20 chains down, an append took 3.1 s before, because each walked the dead chains anew. It now takes 6 ms in the mock, and 0.9 s for the first.
 
 The search first probed one chain per 1.5 s. A tester, a model, then let one of 20 chains return, and appends took 28 s to find it, against 1 to 5 s before. At 0.4 s, and with read-only chains counted as refusals,
-the mock takes under 9 s, for about 25 more dials in 20 s. To make up for those, a client with a silent chain refreshes its map every 6 s instead of 3 s; no fleet has run with that.
+the mock takes under 9 s, for about 25 more dials in 20 s. The limit of its test rose from 180 to 200 dials.
+Refreshing the map every 6 s instead of 3 s met the old limit, at 98c35a34. That change of the schedule made a default seed meet [lost-part-1](bugs/lost-part-1.md), and it was reverted.
 
 That build then ran on new machines, with the same three outages. No append failed, and all 2,664,000 were read back. The backlog cleared within **15.4, 15.9** and 10.5 s, so a few appends probably missed P5.
 The two builds search at nearly the same rate during an outage of 3 s, so the machines are the likelier cause. The chains formed over 12 and 8 s, behind the registry. The independent checker ran beside that load,

@@ -150,7 +150,7 @@ These accept more than before, with a reason:
 | --- | --- | --- |
 | Simulation, after a restore | A write to a lost range may get `written` if that then reads as the receipt. The waiver is repeated once after a late upload. A gap's length counts as a watermark | [Late uploads](mirror-acceptance.md#what-the-seeds-found) |
 | Simulation, after the loss of a marked batch | `data_lost` is accepted for its records, their keys and a `cat` of their prefix, and for a subscriber until the declaration. A flagged listing may omit them unless a receipt or a read has shown them | Those runs ended at the loss before, so every check is new. Each receipt is read back |
-| `TestRestartOfAFleetCostsFewDialsAndConnections`, which is new | Its limit rose from 180 to 200 dials when [the search became faster](fleet-restart.md), which the reader reported | The limit is 180 again, since the client now refreshes its map less often |
+| `TestRestartOfAFleetCostsFewDialsAndConnections`, which is new | **Its limit rose from 180 to 200 dials**, and the old one fails with 185 | [The search became faster](fleet-restart.md). At 430 to 480 ms it still exceeds 180, and at 520 ms it misses the 9 s of the other test |
 | Two scripts of R7, with marks | They expect `unwritten` or the data instead of `unavailable` | [Members now know the answer](member-reads.md) |
 
 The reader itself wrote the cases of keys, subscribers and waived streams after a marked loss, so those have had no second reader. It also added `TestSeedsWithALostMarkedBatch`, whose fault found [lost-part-1](bugs/lost-part-1.md).

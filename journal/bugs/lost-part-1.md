@@ -6,3 +6,4 @@
 - **Cause:** The head finds the part's request ID, and cannot prove that the retry has the lost bytes. A reader stops at a part that it cannot read.
 - **Why it stays:** The head could store the part again. But `cat` would still stop at the first copy, so the writer would acknowledge frames that only their receipts reach, as in [audit2-2](audit2-2.md). The reader must change first.
 - **To reproduce:** Give `TestSeedsWithALostMarkedBatch` the profile `drawStreamProfile` and 1,000 seeds. The simulation does not excuse it, so a seed of `TestStreamSeeds` can show it too.
+- **In a default seed:** At 98c35a34, seed 53 of `TestStreamSeeds` ends with `data_lost` for a frame. Reverting an unrelated constant hides that again, and fixes nothing.
