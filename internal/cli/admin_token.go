@@ -7,13 +7,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -71,14 +71,14 @@ func (c *createTokenCommand) createTokens(env *environment) error {
 
 // parseLines parses each line of a UTF-8 file that is not blank, without its surrounding white space.
 func parseLines[Value any](flag, path string, parse func(line string) (Value, error)) (values []Value, err error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "%s: %v", flag, err)
 	}
 	if !utf8.Valid(content) {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "%s: %s is not UTF-8", flag, path)
 	}
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+	for index, line := range strings.Split(string(content), "\n") {
 		line = strings.TrimSpace(line)
 		if line == "" {
 			continue

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -212,14 +213,14 @@ func (o *blobOutput) loadPosition() error {
 	if o.positionPath == "" {
 		return nil
 	}
-	encoded, err := os.ReadFile(o.positionPath)
+	encoded, err := textfile.Read(o.positionPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// An empty file, such as one from mktemp, is the start.
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, o.savedPosition); err != nil {
-			return protocol.Errorf(protocol.InvalidArgument, "--position-file %q is not a position: %s", o.positionPath, protocol.AsError(err).Message)
+			return protocol.Errorf(protocol.InvalidArgument, "--position-file %q is not a position of this command: %s", o.positionPath, protocol.AsError(err).Message)
 		}
 	}
 	if o.isJSON && o.hasTornLine() {

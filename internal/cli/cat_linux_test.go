@@ -175,3 +175,13 @@ func TestUnprintableResultDoesNotDenyTheTransfer(t *testing.T) {
 		t.Errorf("reportResult = %v, expected ErrUnavailable", err)
 	}
 }
+
+func TestPositionFileMayHaveByteOrderMark(t *testing.T) {
+	const position = `{"version":1,"files":{"camera/file":[{"start":0,"end":1000}]}}`
+	output := newBlobOutput(io.Discard, false, false, filepath.Join(t.TempDir(), "position"))
+	testutil.RequireNoError(t, os.WriteFile(output.positionPath, []byte("\ufeff"+position+" \r\n"), 0o600))
+	testutil.RequireNoError(t, output.loadPosition())
+	if actual := readSavedBytes(t, output); actual != outputBlobBytes {
+		t.Errorf("position has %d bytes, expected %d", actual, outputBlobBytes)
+	}
+}

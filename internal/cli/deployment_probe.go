@@ -5,8 +5,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -15,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 // registryProbeTimeout is short because the registry of a new cluster does not run yet.
@@ -33,8 +32,8 @@ func probeInitialization(ctx context.Context, directory deployment.Directory, fi
 		return false, err
 	}
 	// The operator may keep the token elsewhere. The servers then reveal nothing, as if they were down.
-	if token, err := os.ReadFile(directory.AdminTokenFile()); err == nil {
-		clientConfig.Token = strings.TrimSpace(string(token))
+	if token, err := security.ReadTokenFile(directory.AdminTokenFile()); err == nil {
+		clientConfig.Token = token
 	}
 	session, err := admin.NewSession(clientConfig)
 	if err != nil {

@@ -3,7 +3,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 )
 
 // configFile is a flag that names a TOML file with values for the command's other flags.
@@ -40,7 +41,7 @@ func (configFile) BeforeResolve(context *kong.Context, trace *kong.Path) error {
 // flags. Relative paths are resolved against directory.
 func parseConfigFile(content []byte, directory string, flags []*kong.Flag) (map[string]any, error) {
 	values := map[string]any{}
-	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &values); err != nil {
+	if err := toml.Unmarshal(textfile.Decode(content), &values); err != nil {
 		if syntaxError, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := syntaxError.Position()
 			return nil, fmt.Errorf("line %d: %w", line, err)

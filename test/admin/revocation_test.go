@@ -123,7 +123,7 @@ func TestRevocationWaitsForASilentServerOnlyOnce(t *testing.T) {
 func TestBadTokenListIsRefused(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 1})
-	for content, expected := range map[string]string{"lab/a\nlab//b\n": "line 2", "\n": "is empty", "\xff\xfel\x00": "not UTF-8"} {
+	for content, expected := range map[string]string{"lab/a\nlab//b\n": "line 2", "\n": "is empty", "lab/\xe9\n": "not UTF-8", "\xff\xfel\x00\n\x00/\x00": "line 2"} {
 		testutil.RequireNoError(t, os.WriteFile(c.JoinPath("list"), []byte(content), 0o600))
 		c.ExpectFailure(expected, "admin", "token", "create", "tokens", "--role=append", "--scopes-from=list")
 	}

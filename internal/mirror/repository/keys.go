@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"filippo.io/age"
+
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 )
 
 // Keys are private age keys. The first one encrypts, and each of them decrypts.
@@ -22,7 +24,7 @@ func GenerateKeyFile() ([]byte, error) {
 
 // ParseKeys reads a key file of age. No error quotes its content.
 func ParseKeys(content []byte) (keys Keys, err error) {
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+	for index, line := range strings.Split(string(textfile.Decode(content)), "\n") {
 		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "#") {
 			continue
 		}

@@ -3,7 +3,6 @@
 package deployment
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -15,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 )
@@ -112,7 +112,7 @@ func ReadFile(path string) (*File, error) {
 
 func parseFile(path string, content []byte) (*File, error) {
 	p := &fileParser{
-		document:   document{path: path, content: bytes.TrimPrefix(content, []byte("\ufeff"))},
+		document:   document{path: path, content: textfile.Decode(content)},
 		portOwners: map[string]string{},
 	}
 	var schema fileSchema

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
@@ -148,12 +149,12 @@ func (c *Credentials) Authenticate(conn platform.Conn, token string) (access.Pri
 
 // LoadClientTLS returns a configuration that trusts only the certificates in caFile.
 func LoadClientTLS(caFile string) (*tls.Config, error) {
-	content, err := os.ReadFile(caFile)
+	content, err := textfile.Read(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}
 	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(bytes.TrimPrefix(content, []byte("\ufeff"))) {
+	if !roots.AppendCertsFromPEM(content) {
 		return nil, fmt.Errorf("CA file %s contains no PEM certificate", caFile)
 	}
 	return newTLSConfig(roots), nil

@@ -8,12 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/textfile"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -181,11 +181,11 @@ func ReadTokenFile(path string) (string, error) {
 	if ContainsToken(path) {
 		return "", errors.New("the value is a token, expected the path of a file that contains it")
 	}
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return "", fmt.Errorf("read token file: %w", err)
 	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	token := strings.TrimSpace(string(content))
 	if _, err := ParseClaims(token); err != nil {
 		return "", fmt.Errorf("read token file %s: %w", path, err)
 	}
