@@ -7,19 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/dustin/go-humanize"
 )
-
-// ParseSize parses a number of bytes with an optional unit.
-func ParseSize(text string) (uint64, error) {
-	// ParseBytes would read "1,5GB" as 15 GB.
-	sizeBytes, err := humanize.ParseBytes(text)
-	if err != nil || strings.Contains(text, ",") {
-		return 0, fmt.Errorf("%q is not a size such as 4096, 256MiB or 10GB", text)
-	}
-	return sizeBytes, nil
-}
 
 func expandDisks(patterns []string) ([]string, error) {
 	var disks []string
