@@ -163,6 +163,16 @@ def test_errors_have_their_codes(client, prefix):
         chainstore.Client(["127.0.0.1:%d" % refusing_socket.getsockname()[1]], timeout_seconds=0.2).open_stream(prefix)
 
 
+def test_arguments_of_other_types(client, prefix, tmp_path):
+    with client.open_stream(prefix, window_bytes=1e6, spool_directory=os.fsencode(tmp_path / "spool")) as stream:
+        assert stream.window_bytes == 1_000_000
+    assert (tmp_path / "spool").is_dir()
+    with pytest.raises(TypeError, match="outage_timeout_seconds is '5'"):
+        client.open_stream(prefix, outage_timeout_seconds="5")
+    with pytest.raises(TypeError, match="since is '2027-01-01'"):
+        client.read_frames(prefix, since="2027-01-01")
+
+
 def test_every_documented_exit_code_has_its_exception():
     page = pathlib.Path(os.environ["MANUAL_PAGE"]).with_name("cli.md").read_text()
     expected = {int(exit_code): words.replace(" ", "_") for exit_code, words in re.findall(r"(?m)^\| (\d+) \| `([a-z ]+)`", page) if exit_code != "130"}

@@ -4,6 +4,7 @@ import dataclasses
 import datetime
 import os
 from collections.abc import Callable, Mapping, Sequence
+from typing import SupportsFloat
 
 from ._process import Command
 from .reader import ObjectInfo, Reader, read_frame, read_object_info
@@ -36,7 +37,10 @@ class Client:
 
         on_acknowledgment is called for each frame in order, in a thread of the stream. Its exception ends the stream.
         """
-        flags = {"framed": True, "print-start": True, "window": window_bytes, "spool": spool_directory, "spool-size": spool_bytes, "outage-timeout": format_seconds(outage_timeout_seconds)}
+        flags = {
+            "framed": True, "print-start": True, "window": window_bytes, "spool": spool_directory, "spool-size": spool_bytes,
+            "outage-timeout": format_seconds("outage_timeout_seconds", outage_timeout_seconds),
+        }
         return Stream(self._start_command("stream", flags, prefix), on_acknowledgment)
 
     def read_frames(
@@ -46,7 +50,7 @@ class Client:
         """Iterate over the frames and blobs of exactly that prefix, each once and in its writer's order. With follow, wait for new ones."""
         flags = {
             "framed": True, "confirm": True, "follow": follow, "position-file": position_file,
-            "since": format_time(since), "until": format_time(until), "allow-incomplete": allow_incomplete,
+            "since": format_time("since", since), "until": format_time("until", until), "allow-incomplete": allow_incomplete,
         }
         return Reader(self._start_command("cat", flags, prefix), read_frame, is_following=follow, has_position=position_file is not None)
 
@@ -69,7 +73,7 @@ class Client:
     def _start_command(self, name: str, flags: Mapping[str, object], *operands: str) -> Command:
         client_flags = {
             "endpoints": None if self.endpoints is None else ",".join(list_values(self.endpoints)),
-            "ca-file": self.ca_file, "token-file": self.token_file, "cluster-id": self.cluster_id, "timeout": format_seconds(self.timeout_seconds),
+            "ca-file": self.ca_file, "token-file": self.token_file, "cluster-id": self.cluster_id, "timeout": format_seconds("timeout_seconds", self.timeout_seconds),
         }
         arguments = [argument for flag, value in {**client_flags, **flags}.items() for argument in format_flag(flag, value)]
         return Command([name, *arguments, "--", *operands])
@@ -82,13 +86,23 @@ def list_values(values: str | Sequence[str]) -> list[str]:
 def format_flag(name: str, value: object) -> list[str]:
     if value is None or isinstance(value, bool):
         return [f"--{name}"] if value else []
-    return [f"--{name}={os.fspath(item) if isinstance(item, os.PathLike) else item}" for item in (value if isinstance(value, list) else [value])]
+    return [f"--{name}={format_value(item)}" for item in (value if isinstance(value, list) else [value])]
 
 
-def format_seconds(seconds: float | None) -> str | None:
-    return None if seconds is None else f"{seconds:.9f}s"
+def format_value(value: object) -> str:
+    if isinstance(value, os.PathLike | bytes):
+        return os.fsdecode(value)
+    return str(int(value) if isinstance(value, float) and value.is_integer() else value)
 
 
-def format_time(time: datetime.datetime | None) -> str | None:
+def format_seconds(name: str, seconds: float | None) -> str | None:
+    if not isinstance(seconds, SupportsFloat | None):
+        raise TypeError(f"{name} is {seconds!r}, expected a number")
+    return None if seconds is None else f"{float(seconds):.9f}s"
+
+
+def format_time(name: str, time: datetime.datetime | None) -> str | None:
     """A time without a zone is local, as elsewhere in Python."""
+    if not isinstance(time, datetime.datetime | None):
+        raise TypeError(f"{name} is {time!r}, expected a datetime.datetime")
     return None if time is None else time.astimezone(datetime.UTC).isoformat()
