@@ -68,7 +68,9 @@ func convertConfigValue(value any, flag *kong.Flag, directory string) (any, erro
 	case bool, int64:
 		return fmt.Sprint(value), nil
 	case string:
-		if flag.Tag.Type == "path" && value != "" && !filepath.IsAbs(value) {
+		// The client's flags have only the placeholder, since the type would turn an empty variable into the working directory.
+		isPath := flag.Tag.Type == "path" || flag.PlaceHolder == "PATH"
+		if isPath && value != "" && !filepath.IsAbs(value) {
 			return filepath.Abs(filepath.Join(directory, value))
 		}
 		return value, nil

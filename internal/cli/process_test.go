@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/rivenmoor/chainstore/internal/registry/embedded"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 const minimalServerConfig = `
@@ -54,6 +55,20 @@ func TestRegistryConfigFile(t *testing.T) {
 	expected := []embedded.Peer{{Name: "a", Address: "host:2"}}
 	if actual := parsed.Registry; err != nil || !reflect.DeepEqual(actual.Peers, expected) || !actual.Bootstrap || actual.DataDir != "/data" {
 		t.Errorf("command = %+v, %v; expected peers %v, bootstrap and /data", actual, err, expected)
+	}
+}
+
+func TestMirrorConfigFileResolvesPathsAgainstItsDirectory(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "mirror.toml")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("store = '/store'\nkey-file = 'key'\nca-file = 'ca'\ntoken-file = 'token'"), 0o600))
+	var parsed mirrorOperatorCommands
+	_, err := kong.Must(&parsed).Parse([]string{"run", "--config", path})
+	testutil.RequireNoError(t, err)
+	for name, actual := range map[string]string{"key": parsed.Run.KeyFile, "ca": parsed.Run.CAFile, "token": parsed.Run.TokenFile} {
+		if expected := filepath.Join(directory, name); actual != expected {
+			t.Errorf("%s-file = %q, expected %q", name, actual, expected)
+		}
 	}
 }
 
