@@ -1,6 +1,6 @@
 # Usage, from the repository's root: gnuplot benchmarks/latency.gnuplot
 set terminal pngcairo size 900,480 font "sans,11"
-set output "docs/images/latency.png"
+set output "journal/latency.png"
 set title "One chain on disk, 512 connections, open loop"
 set xlabel "Thousands of appends per second"
 set ylabel "Latency (ms)"

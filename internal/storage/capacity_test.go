@@ -123,7 +123,7 @@ func readBlob(t testing.TB, store *storage.Store, file string, ordinal int) {
 	}
 }
 
-// TestCapacity prints the figures of docs/capacity.md. One child process fills a store
+// TestCapacity prints the figures of journal/capacity-runs.md. One child process fills a store
 // and is killed. Others restart it with nothing in the page cache.
 func TestCapacity(t *testing.T) {
 	switch {

@@ -1,34 +1,3 @@
-// Package storage keeps one server's logs, indexes and projections on its disks.
-// docs/disk-format.md specifies the files and the order in which they are written.
-//
-// A segment is an append-only file of consecutive batches. On a server with archive disks, the archiver later
-// replaces the segments of each committed window by a pack, which is its own index. An extent is the range of a log
-// that one such file stores. An operator can replace files, so nothing that an earlier process recorded about one is taken on trust.
-//
-// This package connects the parts, and itself recovers, scrubs and reads. Each part imports only those below it:
-//
-//	archive               decides which packs to write, and when
-//	restore               gives extents new bytes or new files
-//	reclaim               deletes the files that no extent uses
-//	extent                the table of extents, and their rows in the catalog
-//	logwriter, packfile   write segments and packs
-//	catalog, metadata     the database of indexes, and the projections
-//	disk                  the disks' identities, health and space
-//
-// # Lock order
-//
-// A task acquires these in the order given. The first five may be held during I/O.
-//
-//  1. Store.adoptionLock, and then retainedState.lock.
-//  2. The lock of an extent, or that of metadata.Files.
-//  3. The lock of a log, and then an entry of the table's segments that are being trimmed.
-//  4. The lock of the identity files, or of one disk's probe file.
-//  5. The lock of one disk's reserve files.
-//  6. Store.mutex, or the mutex of restore.Service.
-//  7. The mutex of extent.Table, which is also that of disk.Owner and logwriter.Owner.
-//  8. The mutex of archive.Archiver, catalog.Manager or logwriter.Writer.
-//  9. The mutex of disk.Set or of reclaim.Reclaimer.
-//  10. The mutex of task.Group, of a cache or of an index.Builder.
 package storage
 
 import (

@@ -192,7 +192,7 @@ func readPeakMemoryMiB(t *testing.T, pid int) (sizeKiB int) {
 	return sizeKiB >> 10
 }
 
-// TestCapacity prints the figures of docs/capacity.md. It needs strace.
+// TestCapacity prints the figures of journal/capacity-runs.md. It needs strace.
 func TestCapacity(t *testing.T) {
 	if *capacityBlobs == 0 {
 		t.Skip("set -capacity-blobs to run this measurement")

@@ -1,0 +1,27 @@
+# The final figures of v0.6
+
+Each series ran on a new, otherwise idle VM with 32 AMD EPYC cores and 128 GiB, whose tmpfs had been filled and emptied once. Cells list every run in order.
+[Performance](../docs/performance.md) states the medians. [Earlier figures](earlier-figures.md) have their own file.
+
+## Repair and rebuild, at ce54bec6
+
+`repairbench -server-cpus 0-7/8-15/16-23`, for packs with `-pack-size 512MiB`.
+
+| | Segments | Packs |
+| --- | --- | --- |
+| MB/s | 2,444; 2,378; 2,096 | 2,400; 2,350; 2,281 |
+| The appends' p99 during it, ms | 10.4; 10.5; 13.7 | 22.9; 48.5; 18.5 |
+| Afterwards | 11.2; 21.5; 20.2 | 15.8; 16.0; 15.4 |
+| CPU on the target, s per GB | 1.74; 1.71; 1.64 | 1.67; 1.72; 1.61 |
+| On its peers together | 1.44; 1.37; 1.40 | 1.75; 1.71; 1.62 |
+
+`diskbench -data-size 16GiB -pack-size 1GiB -log-size 4GiB archive-loss` rebuilt all 8 emulated disks of a server, 17.3 GB. `verify` then found no damage.
+
+| | Runs |
+| --- | --- |
+| MB/s per disk while copying | 153; 108; 145 |
+| Seconds, with the server's start | 15.0; 21.1; 15.7 |
+| The busiest source disk, % busy | 85; 89; 81 |
+| The receiving disks, % busy | 77 to 85; 36 to 85; 74 to 81 |
+
+In the slow run, one receiving disk was busy for three packs' time and one for a single pack's, so it probably measures an uneven division of only 16 packs.
