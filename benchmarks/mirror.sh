@@ -2,7 +2,7 @@
 # Mirrors one chain with TLS into a directory, repairs one server from its peers, and then destroys
 # the chain and restores it. Prints the rate and the agent's cost of each step. Needs jq.
 # Usage: mirror.sh BINARY PARENT_DIRECTORY LOAD_SECONDS
-# Environment: MAX_BYTES (100GB) ends the load; see also mirror-common.sh.
+# Environment: MAX_BYTES (100GB) ends the load, and PROFILE (mixed) selects its blobs; see also mirror-common.sh.
 source "$(dirname "$0")/mirror-common.sh"
 
 destroy_server() {
@@ -19,7 +19,7 @@ wait_until_complete() {
   done
 }
 
-"$binary" bench --profile mixed --connections 64 --duration "${load_seconds}s" --max-bytes "${MAX_BYTES:-100GB}" --verify-every 100 >/dev/null
+"$binary" bench --profile "${PROFILE:-mixed}" --connections 64 --duration "${load_seconds}s" --max-bytes "${MAX_BYTES:-100GB}" --verify-every 100 >/dev/null
 until "$binary" status --json | jq -e '[.servers[].counters.archived_bytes] | unique | length == 1' >/dev/null; do sleep 0.5; done
 sleep 2
 stored_bytes=$("$binary" status --json | jq '[.servers[].stored_bytes] | max')

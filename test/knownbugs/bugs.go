@@ -36,8 +36,6 @@ var openBugs = []bug{
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
-	{id: "rejoin-9", unreproduced: "TestOverlappingRestartsLoseNoEntry showed it once, and its trigger is unknown"},
-	{id: "restore-2", script: "restore_damaged_registry_node_exits", isSlow: true},
 
 	// Availability
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},

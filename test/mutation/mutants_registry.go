@@ -14,6 +14,9 @@ var _ = registerMutants([]mutant{
 	{"R16", "A registry node resumes from a restored log", testID{"test/registry", "TestNodeWithOnlyItsLogRestoredDoesNotResume"}, []edit{
 		{"registry/embedded/directory.go", "stamp.CheckLogIndex(d.path, lastIndex)", "stamp.CheckLogIndex(d.path, lastIndex+1000)"},
 	}},
+	{"R16", "A removed learner that knows a leader does not rejoin", testID{"test/registry", "TestResumedLearnerRejoinsAfterItsRemoval"}, []edit{
+		{"registry/embedded/member.go", " && waitForCatchUp(ctx, etcd.Server) == nil {", " {"},
+	}},
 	{"R16", "A copy of the stamp passes", testID{"internal/registry/stamp", "TestEveryRestoreIsDetected"}, []edit{
 		{"registry/stamp/stamp.go", "actual != expected {", "actual.Name != expected.Name {"},
 	}},

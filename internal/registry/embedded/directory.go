@@ -111,7 +111,7 @@ func (d *dataDirectory) etcdPath() string { return filepath.Join(d.path, "etcd")
 // hasData reports whether the directory holds a member, by etcd's own criterion.
 func (d *dataDirectory) hasData() bool { return wal.Exist(datadir.ToWALDir(d.etcdPath())) }
 
-// checkStamp returns an error if the directory, or only its WAL, was restored. It leaves a damaged WAL to etcd.
+// checkStamp returns an error if the directory, or only its WAL, was restored. It leaves a damaged WAL to prepareResume.
 func (d *dataDirectory) checkStamp() error {
 	if err := stamp.CheckDirectory(d.path); err != nil {
 		return err

@@ -154,12 +154,15 @@ func attemptPromotion(ctx context.Context, server *etcdserver.EtcdServer) error 
 }
 
 // waitForExclusion reports whether, before ctx ended, the other nodes had a
-// quorum that does not know this member. Its disk is then from an earlier registry.
+// quorum that does not know this member. It was then removed, or its disk is from an earlier registry.
+//
+// Only a linearizable read proves that the member is included. A learner has no election timeout, so
+// it keeps its last leader, and etcd reports a removal only to a member that has received a membership.
 func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
 	nextWarningTime := time.Now().Add(electionWait)
 	for platform.SleepContext(ctx, time.Second) == nil {
-		if etcd.Server.Leader() != 0 {
+		if etcd.Server.Leader() != 0 && waitForCatchUp(ctx, etcd.Server) == nil {
 			nextWarningTime = time.Now().Add(electionWait)
 			continue
 		}
@@ -167,8 +170,12 @@ func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 		if quorum := peers.findQuorum(); quorum != nil && !slices.ContainsFunc(quorum.committedMembers, isOwn) {
 			return true
 		}
-		if time.Now().After(nextWarningTime) {
-			n.Logger.Warn("registry node has no leader", "peers", peers.String())
+		if time.Now().After(nextWarningTime) && ctx.Err() == nil {
+			message := "registry node has no leader"
+			if etcd.Server.Leader() != 0 {
+				message = "registry node has not caught up with its leader"
+			}
+			n.Logger.Warn(message, "peers", peers.String())
 			nextWarningTime = time.Now().Add(warningInterval)
 		}
 	}

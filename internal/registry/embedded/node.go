@@ -9,7 +9,7 @@
 //     It copies the leader's database, so it first validates that.
 //   - If they have none and it has data, it resumes its member, so that a restart
 //     of all nodes works. It never resumes from a copy of its files, which it
-//     recognizes by a stamp.
+//     recognizes by a stamp, or from files that etcd could not open.
 //   - If every node is empty and Config.Bootstrap is set, the first node creates
 //     a one-member registry, which the others join as above.
 //
@@ -104,9 +104,6 @@ func (n *node) runMember(ctx context.Context) error {
 		}
 	}
 	plan, err := n.waitForPlan(ctx)
-	if err == nil && plan.mode == modeResume {
-		err = n.directory.installReceivedSnapshot()
-	}
 	if err != nil {
 		return err
 	}
@@ -154,8 +151,14 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 			quorumDuration: time.Since(lastNoQuorumTime), noQuorumDuration: time.Since(lastQuorumTime),
 		})
 		switch mode {
-		case modeResume, modeBootstrap:
+		case modeBootstrap:
 			return startPlan{mode: mode}, nil
+		case modeResume:
+			err := n.directory.prepareResume()
+			if err == nil || len(n.Peers) == 1 {
+				return startPlan{mode: mode}, err
+			}
+			reason = err.Error()
 		case modeJoin:
 			err := n.checkSnapshotSource(ctx, peers)
 			isUnchecked := err != nil && !errors.Is(err, errNoIntactSource)

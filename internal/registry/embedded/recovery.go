@@ -11,6 +11,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/registry/stamp"
 )
 
 // readLatestSnapshot returns the snapshot from which etcd replays its WAL. Its index is 0 if there is none.
@@ -40,16 +41,38 @@ func (d *dataDirectory) hasUnusedMember() bool {
 	return err == nil && state.GetTerm() == 0
 }
 
+// prepareResume fails if etcd could not start from the directory. etcd itself would end the process, in
+// most cases by a panic or os.Exit, although the node can rejoin once the others have a quorum.
+func (d *dataDirectory) prepareResume() error {
+	if err := d.recoverMember(); err != nil {
+		return fmt.Errorf("directory %s is damaged or unreadable (%w), so %s", d.path, err, stamp.JoinAdvice)
+	}
+	return nil
+}
+
+func (d *dataDirectory) recoverMember() error {
+	if _, _, err := d.readWAL(); err != nil {
+		return err
+	}
+	snapshot, err := d.readLatestSnapshot()
+	if err != nil {
+		return err
+	}
+	if err := d.installReceivedSnapshot(snapshot); err != nil {
+		return err
+	}
+	return checkDatabase(datadir.ToBackendFileName(d.etcdPath()), snapshot.GetIndex())
+}
+
 // installReceivedSnapshot repeats a rename that a power loss has undone.
 //
 // etcd renames a database from the leader over its own without a sync of the directory, and
 // then syncs the new index into the replaced file. If that file returns, etcd takes its
 // old keys for current. The received database is then still there under its first name. The WAL
 // has every later entry, so that database is a valid starting point in any case.
-func (d *dataDirectory) installReceivedSnapshot() error {
-	snapshot, err := d.readLatestSnapshot()
-	if err != nil || snapshot.GetIndex() == 0 {
-		return err
+func (d *dataDirectory) installReceivedSnapshot(snapshot *walpb.Snapshot) error {
+	if snapshot.GetIndex() == 0 {
+		return nil
 	}
 	directory := datadir.ToSnapDir(d.etcdPath())
 	receivedPath, err := snap.New(zap.NewNop(), directory).DBFilePath(snapshot.GetIndex())

@@ -28,6 +28,10 @@ const (
 	RecordPath = "etcd/member/stamp.json"
 )
 
+// JoinAdvice ends the error about a directory from which a node must not resume.
+const JoinAdvice = "that node can only join a quorum of the others; " +
+	"without one, stop every registry node, empty their directories, start them and run 'chainstore admin rebuild-registry'"
+
 const recordVersion = 1
 
 type record struct {
@@ -99,8 +103,7 @@ func CheckLogIndex(directory string, lastIndex uint64) error {
 }
 
 func describeRestore(directory string, cause error) error {
-	return fmt.Errorf("directory %s was restored, copied or changed since its node last ran (%w), so that node can only join a quorum of the others; "+
-		"without one, stop every registry node, empty their directories, start them and run 'chainstore admin rebuild-registry'", directory, cause)
+	return fmt.Errorf("directory %s was restored, copied or changed since its node last ran (%w), so %s", directory, cause, JoinAdvice)
 }
 
 func compareStamp(directory string) error {
