@@ -126,6 +126,8 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 //
 // The frames of a Stream come whole, once and in order, up to its first missing part. If that had a receipt,
 // Cat fails with ErrDataLost. With Follow, a Stream's next frame does not wait for other writers.
+// If no copy of a part is readable, Cat fails with ErrDataLost after the other writers' frames. With Follow, it first
+// waits Config.Timeout for another copy, unless the part had a receipt. AllowIncomplete removes that limit.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
 // an object's name, or if v0.2 or an earlier release stored that object's blobs under it.

@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type fetchedRecord struct {
 	group          *assembly.Group
 	remainingBytes uint64
 	data           []byte
+	// loss replaces data if no copy of a part is readable.
+	loss error
 }
 
 // fetchedBatch has verified records, whose data is in buffers.
@@ -57,6 +60,13 @@ type catOutput struct {
 	held fetchedBatch
 	// frame has the earlier parts of a frame that is returned whole.
 	frame []byte
+	// frameStart is the copy that was read of the latest frame's first part.
+	frameStart ordering.Record
+	// isInsideFrame is true if the caller has some pieces of a split frame.
+	isInsideFrame bool
+	// deferred has the groups that depend on one of lostParts, in any order.
+	lostParts []lostPart
+	deferred  []*assembly.Group
 }
 
 func (c *Client) newCatOutput(ctx context.Context, settings *catOptions, emit func(Blob) error) *catOutput {
@@ -84,6 +94,10 @@ func (o *catOutput) addBlob(r ordering.Record) error {
 // addGroup selects frames by the time of their first part.
 func (o *catOutput) addGroup(group *assembly.Group) error {
 	if !o.isSelected(&group.Parts[0]) {
+		return o.client.checkDelivery(o.batches.ctx)
+	}
+	if o.findLoss(group) != nil {
+		o.deferred = append(o.deferred, group)
 		return o.client.checkDelivery(o.batches.ctx)
 	}
 	remainingBytes := group.SizeBytes
@@ -142,6 +156,9 @@ func (o *catOutput) submitBatch() error {
 	err := o.batches.submit(func(ctx context.Context) (batch fetchedBatch, err error) {
 		read := func() (err error) {
 			batch, err = c.readBatch(ctx, records, isSpread)
+			if errors.Is(err, ErrDataLost) && slices.ContainsFunc(records, func(r fetchedRecord) bool { return r.IsPart() }) {
+				batch, err = c.readBatchWithLoss(ctx, records)
+			}
 			return err
 		}
 		err = o.settings.runRequests(ctx, c, func() error { return c.downloads.measure(batchBytes, read) })
@@ -164,6 +181,7 @@ func (o *catOutput) isWindowFull() bool {
 
 func (o *catOutput) emitBatch(batch fetchedBatch) error {
 	o.pendingSizes = o.pendingSizes[1:]
+	o.recordLostParts(batch.records)
 	// Only the first and the last frame of a batch can be incomplete.
 	readyCount := len(batch.records)
 	if last := &batch.records[readyCount-1]; last.remainingBytes > 0 && o.isHeld(last.group) {
@@ -210,13 +228,20 @@ func (o *catOutput) emitRecord(r *fetchedRecord) error {
 	if r.group == nil {
 		return o.emit(newBlob(&r.Record, r.data))
 	}
-	blob := newBlob(&r.group.Parts[0], r.data)
+	if loss := o.findLoss(r.group); loss != nil {
+		return o.deferRecord(r, loss)
+	}
+	if r.Request == r.group.Parts[0].Request {
+		o.frameStart = r.Record
+	}
+	blob := newBlob(&o.frameStart, r.data)
 	blob.Frame = &FrameID{group: r.group}
 	switch {
 	case len(r.group.Layout.Frames) > 0:
 		return o.emitPackedFrames(blob)
 	case len(r.group.Parts) == 1 || o.settings.splitsFrames:
 		blob.Remaining = int64(r.remainingBytes)
+		o.isInsideFrame = r.remainingBytes > 0
 		return o.emit(blob)
 	}
 	o.frame = append(slices.Grow(o.frame, int(r.Length+r.remainingBytes)), r.data...)

@@ -72,6 +72,12 @@ func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOpt
 	if settings.isFollowing {
 		return r.followChains(ctx)
 	}
+	if err := r.output.retryLostParts(); err != nil {
+		return err
+	}
+	if len(r.output.lostParts) > 0 {
+		return r.output.lostParts[0].loss
+	}
 	return r.checkFinalGaps()
 }
 

@@ -34,6 +34,9 @@ type follower struct {
 	// suspectedPart was missing at lossCheckTime.
 	suspectedPart record.RequestID
 	lossCheckTime time.Time
+	// The lost parts were last read at retryTime, after the assembler had dropped retriedCopyCount copies.
+	retryTime        time.Time
+	retriedCopyCount uint64
 }
 
 // followChains returns only an error. Scans run on a task of their own, so that a frame waits for no other chain.
@@ -57,6 +60,9 @@ func (r *prefixReader) followChains(ctx context.Context) error {
 			return err
 		}
 		if err := r.output.emitFetched(); err != nil {
+			return err
+		}
+		if err := f.checkLostParts(); err != nil {
 			return err
 		}
 		// The output may have consumed the notification of an event.

@@ -438,6 +438,9 @@ func (s *mockServer) serveRead(body []byte) ([]byte, error) {
 		if index < 0 {
 			return nil, protocol.Errorf(ErrUnwritten, "offset %d", offset)
 		}
+		if s.chain.payloads[index] == nil {
+			return nil, protocol.Errorf(ErrDataLost, "offset %d is damaged in every copy", offset)
+		}
 		rest := s.chain.payloads[index][offset-s.chain.entries[index].Offset:]
 		data = append(data, rest[:min(uint64(len(rest)), read.Length-uint64(len(data)))]...)
 	}

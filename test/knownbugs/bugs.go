@@ -62,8 +62,6 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "stream-5", script: "stream_s3fs_walk_of_paused_server_is_empty", isSlow: true, needs: "s3fs"},
-	{id: "audit2-2", unreproduced: "R30 requires this, so a script could not state another result"},
-	{id: "lost-part-1", unreproduced: "only the simulation stops every member between a mark and its commit"},
 	{id: "outage-1", unreproduced: "this is the cost of a bounded search, and TestAppendFindsTheOnlyChainThatReturns measures it"},
 	{id: "link-3", script: "link_stalled_checkpoint_exceeds_deadline", isDeterministic: true, isSlow: true, needs: "modules"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},

@@ -41,7 +41,7 @@ var _ = registerMutants([]mutant{
 	}},
 
 	{"R3", "The claim is released before the commit", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
-		{"server/head/conflicts.go", "return h.submitWrite(w)", "defer h.claims.release(w.claim); return h.submitWrite(w)"},
+		{"server/head/conflicts.go", "err == nil {\n\t\treturn h.submitWrite(w)", "err == nil {\n\t\tdefer h.claims.release(w.claim)\n\t\treturn h.submitWrite(w)"},
 	}},
 	{"R3", "Only equal ranges exclude each other", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
 		{"server/head/claims.go", "other.claimed.Overlaps(claimed)", "other.claimed == claimed"},

@@ -6,6 +6,7 @@ var (
 	assemblyScripts   = testID{"internal/client/assembly", "TestScripts"}
 	spoolCrashes      = nameWriterTest("TestEveryFrameIsStoredOnceAfterACrashAtEachStep")
 	restartedStreams  = testID{"internal/testing/simulation", "TestStreamsWithFrequentRestarts"}
+	lostPartStop      = testID{"client", "TestLostPartStopsOnlyItsWriterAndItsSuccessors"}
 	resumedAssemblers = testID{"internal/client/assembly", "TestResumedReadersReturnEachFrameOnce"}
 )
 
@@ -55,6 +56,27 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R30", "A resumed follower repeats the frames of a shared part", restartedStreams, []edit{
 		{"../client/catoutput.go", "return len(group.Processed) == 0 ||", "return true ||"},
+	}},
+	{"R29", "The retry of a lost part is refused", nameScript("TestR29HeadStoresTheRetryOfALostPartAgain"), []edit{
+		{"server/head/conflicts.go", "if errors.Is(err, protocol.DataLost) &&", "if false &&"},
+	}},
+	{"R30", "A reader ignores the other copies of a lost part", testID{"client", "TestCatReadsAnotherCopyOfALostPart"}, []edit{
+		{"../client/lostparts.go", "isLost && found.IsPart()", "isLost && false"},
+	}},
+	{"R30", "A successor is returned beyond a lost part", lostPartStop, []edit{
+		{"client/assembly/assembler.go", "&lineage{predecessor, a.writers[predecessor.Writer].predecessors}", "&lineage{predecessor, nil}"},
+	}},
+	{"R30", "A frame gets the bytes of a deferred one", testID{"client", "TestFrameAfterADeferredOneHasNoneOfItsBytes"}, []edit{
+		{"../client/lostparts.go", "o.frame = o.frame[:0]", ""},
+	}},
+	{"R30", "Another frame follows the pieces of a deferred one", testID{"client", "TestLostPartEndsAReadInsideASplitFrame"}, []edit{
+		{"../client/lostparts.go", "if o.isInsideFrame {", "if false {"},
+	}},
+	{"R31", "A lost part ends a read without an error", lostPartStop, []edit{
+		{"../client/catreader.go", "if len(r.output.lostParts) > 0 {", "if false {"},
+	}},
+	{"R31", "A follower waits for a lost part that had a receipt", testID{"client", "TestFollowerWaitsForACopyOfALostPart"}, []edit{
+		{"../client/lostparts.go", "!f.assembler.HasReceipt(part.request) && ", ""},
 	}},
 	{"R31", "A gap below the receipt count ends the read", testID{"client", "TestCatReportsAMissingPartThatHadAReceipt"}, []edit{
 		{"client/assembly/assembler.go", "w.receiptCount = max(w.receiptCount, layout.ReceiptCount)", ""},

@@ -3,6 +3,7 @@
 package rules
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -66,5 +67,24 @@ func TestR32HeadStoresTheLateRetryOfAPart(t *testing.T) {
 		s.sendWrite(s.newPart("later")).expectReceipt()
 		s.sendWrite(blob.asRetry()).expectError(protocol.Unavailable)
 		s.sendRead(s.sendWrite(part.asRetry()).expectReceipt()).expectData("part")
+	})
+}
+
+func TestR29HeadStoresTheRetryOfALostPartAgain(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		blob, part := s.newAppend(strings.Repeat("blob", 100)), s.newPart(strings.Repeat("part", 100))
+		part.Acknowledged = 0
+		s.sendWrite(blob).expectReceipt()
+		lost := s.sendWrite(part).expectReceipt()
+		s.sleep(settleDuration)
+		for _, m := range s.machines {
+			m.overwritePayload(strings.Repeat("blob", 100), 0, strings.Repeat("x", 400))
+			m.overwritePayload(strings.Repeat("part", 100), 0, strings.Repeat("x", 400))
+		}
+		s.restartAll()
+		s.sendWrite(blob.asRetry()).expectError(protocol.DataLost)
+		s.sendRead(s.sendWrite(part.asRetry()).expectReceipt()).expectData(strings.Repeat("part", 100))
+		s.sendRead(lost).expectError(protocol.DataLost)
 	})
 }

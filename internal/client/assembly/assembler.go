@@ -34,6 +34,26 @@ type Group struct {
 	Processed rangeset.Set
 	// Copies are those that were dropped since the previous group, of any writer.
 	Copies []ordering.Record
+	// Index counts the earlier groups of its Assembler.
+	Index uint64
+	// predecessors are those of the group's writer.
+	predecessors *lineage
+}
+
+// lineage lists the last part of a writer, and those of its predecessors.
+type lineage struct {
+	lastPart record.RequestID
+	previous *lineage
+}
+
+// DependsOn reports whether g has part, or must be returned after it.
+func (g *Group) DependsOn(part record.RequestID) bool {
+	for l := (&lineage{g.Parts[len(g.Parts)-1].Request, g.predecessors}); l != nil; l = l.previous {
+		if l.lastPart.Writer == part.Writer {
+			return l.lastPart.Sequence >= part.Sequence
+		}
+	}
+	return false
 }
 
 // waitingPart is a part that is found and not returned.
@@ -70,6 +90,8 @@ type writer struct {
 	receiptCount uint64
 	// successors wait for the part of this writer that they name.
 	successors []*writer
+	// predecessors is nil until part 1 is returned.
+	predecessors *lineage
 	// The last suspicionCount scans ended without the part suspected, which had a receipt.
 	suspected      uint64
 	suspicionCount int
@@ -83,6 +105,8 @@ type Assembler struct {
 	progress       Progress
 	waitingCount   int
 	copies         []ordering.Record
+	// groupCount and copyCount only grow.
+	groupCount, copyCount uint64
 }
 
 // NewAssembler returns an assembler that omits the frames of progress, which it does not modify.
@@ -118,6 +142,14 @@ func (a *Assembler) HasStarted(id record.Digest) bool {
 // WaitingCount returns the number of parts that are found and not returned.
 func (a *Assembler) WaitingCount() int { return a.waitingCount }
 
+// CopyCount returns the number of copies that Add has dropped.
+func (a *Assembler) CopyCount() uint64 { return a.copyCount }
+
+// HasReceipt reports whether a later part states that part, which Add has taken, had a receipt.
+func (a *Assembler) HasReceipt(part record.RequestID) bool {
+	return part.Sequence <= a.writers[part.Writer].receiptCount
+}
+
 // Add takes a visible part. It fails if an earlier one with that number has other bytes.
 func (a *Assembler) Add(r ordering.Record) error {
 	layout, err := record.DecodePart(&record.Record{Request: r.Request, Length: r.Length, Attributes: []byte(r.Attributes)})
@@ -129,6 +161,7 @@ func (a *Assembler) Add(r ordering.Record) error {
 	w.receiptCount = max(w.receiptCount, layout.ReceiptCount)
 	if sequence < w.next || w.waiting[sequence] != nil || w.progress.hasPart(sequence) {
 		a.copies = append(a.copies, r)
+		a.copyCount++
 		return w.compareCopy(part)
 	}
 	if layout.Predecessor.Sequence > 0 {
@@ -194,8 +227,12 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 			w = other
 		}
 	}
-	group := &Group{Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies}
+	if predecessor := w.waiting[w.next].layout.Predecessor; predecessor.Sequence > 0 {
+		w.predecessors = &lineage{predecessor, a.writers[predecessor.Writer].predecessors}
+	}
+	group := &Group{Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies, Index: a.groupCount, predecessors: w.predecessors}
 	a.copies = nil
+	a.groupCount++
 	for sequence := w.next; sequence < w.missing; sequence++ {
 		group.Parts = append(group.Parts, w.waiting[sequence].Record)
 		group.SizeBytes += w.waiting[sequence].Length

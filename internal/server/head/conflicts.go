@@ -42,7 +42,13 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	if err != nil {
 		return err
 	}
-	if w.missingCopyCount, err = h.confirmOriginal(w, original); err != nil {
+	w.missingCopyCount, err = h.confirmOriginal(w, original)
+	if errors.Is(err, protocol.DataLost) && w.IsStreamPart() {
+		// A part may be stored any number of times, so this needs no claim. Readers use a copy that is readable.
+		h.Logger.Warn("storing a lost part of a stream again", "name", original.Name, "range", original.Range())
+		return h.submitWrite(w)
+	}
+	if err != nil {
 		return err
 	}
 	w.Complete(original, nil)

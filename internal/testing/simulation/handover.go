@@ -29,6 +29,7 @@ func (s *simulation) forceHandover(*machine) {
 	slot := s.Random.Uint32N(cluster.SlotCount)
 	chain := s.slots.findOwner(slot)
 	if s.DrawBool(0.5) {
+		s.slots.closedChains = append(s.slots.closedChains, chain)
 		s.setWeight(chain, cluster.ZeroWeight)
 		defer s.setWeight(chain, 1)
 	} else {
@@ -70,6 +71,8 @@ type slotLedger struct {
 	// owned holds the objects by name, and the redirects by key.
 	owned    map[ownedIdentity][]batchID
 	isForced bool
+	// closedChains have had the weight zero.
+	closedChains []uint32
 }
 
 type ownedIdentity struct {

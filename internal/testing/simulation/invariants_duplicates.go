@@ -145,6 +145,8 @@ func (s *simulation) checkRepetition(identity recordIdentity, first, second logg
 		return
 	case second.Request.Sequence <= s.records.receiptCounts[second.Request.Writer]:
 		cause = "its acknowledgment" // The index forgets such a part, and a restarted writer needs a receipt for it (R32).
+	case second.IsStreamPart() && slices.ContainsFunc(s.records.byIdentity[identity], func(r loggedRecord) bool { return s.isMarkedLoss(r.batch) }):
+		cause = "the loss of a part"
 	case isBeyondSeal:
 		cause = "a provisional seal"
 	case !s.canFindBatch(projection, first.batch, s.records.arrivals[attemptID{second.Request, projection.Epoch}]):

@@ -43,16 +43,24 @@ var markedLossFault = fault{name: "power loss and damage below a mark", inject: 
 
 // At least a tenth of these seeds lose an unacknowledged batch, and 1 in 150 of the others.
 func TestSeedsWithALostMarkedBatch(t *testing.T) {
-	createProfile := func(s *scheduler.Scheduler) profile {
-		p := drawProfile(s)
+	t.Run("blobs", func(t *testing.T) {
+		runSeeds(t, addMarkedLosses(drawProfile), *seedCount/5, []string{"mark: lost batch declared", "mark: read back after a loss"})
+	})
+	t.Run("streams", func(t *testing.T) {
+		runSeeds(t, addMarkedLosses(drawStreamProfile), *seedCount/5, []string{"mark: lost batch declared", "stream: read after a waiver"})
+	})
+}
+
+func addMarkedLosses(drawBase func(*scheduler.Scheduler) profile) func(*scheduler.Scheduler) profile {
+	return func(s *scheduler.Scheduler) profile {
+		p := drawBase(s)
 		for !p.isLossy || p.isBenign || p.hasOldMap || p.hasSeekLimitedLog || p.hasUpgrade {
-			p = drawProfile(s)
+			p = drawBase(s)
 		}
 		p.faultDuration = 5 * time.Second
 		p.faults = append(p.faults, slices.Repeat([]*fault{&markedLossFault}, len(p.faults))...)
 		return p
 	}
-	runSeeds(t, createProfile, *seedCount/5, []string{"mark: lost batch declared", "mark: read back after a loss"})
 }
 
 func TestMarkSeeds(t *testing.T) {

@@ -263,6 +263,10 @@ func (s *simulation) probeChains(clients []*clientHost, start time.Duration) []e
 				return errors.New(o.Message)
 			}
 			if file, _ := protocol.ParseFileName(o.Result.Name); file.Chain != chains[index].ID { // The history checks the receipts.
+				if slices.Contains(s.slots.closedChains, chains[index].ID) {
+					// A client whose appends succeed keeps an outdated weight for a minute. A failed refresh is repeated.
+					_, _ = c.client.ClusterMap(context.Background())
+				}
 				return fmt.Errorf("chain %d took the append", file.Chain)
 			}
 			if s.monitor.noSpaceCounts[prefix] > noSpaceCount {

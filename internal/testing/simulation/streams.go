@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/client/spool"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
@@ -361,17 +363,43 @@ func (s *simulation) checkStreamsEnded() error {
 	return nil
 }
 
+// endsAtLostPart reports whether err is due to a part of i that was only in lost batches. A writer with a spool sends such a part again.
+func (s *simulation) endsAtLostPart(i *instrument, err error) bool {
+	if i.disk != nil || !errors.Is(err, client.ErrDataLost) || client.HasUnidentifiedLoss(err) {
+		return false
+	}
+	isIntact := map[record.RequestID]bool{}
+	for _, copies := range s.records.byIdentity {
+		for _, r := range copies {
+			if prefix, _ := record.SplitFileName(r.Name); prefix == i.prefix {
+				isIntact[r.Request] = isIntact[r.Request] || !s.isMarkedLoss(r.batch) && s.isVisibleBatch(r.batch)
+			}
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.records.byIdentity)), func(copies []loggedRecord) bool {
+		hasIntactCopy, isPart := isIntact[copies[0].Request]
+		return isPart && !hasIntactCopy && slices.ContainsFunc(copies, func(r loggedRecord) bool { return s.isMarkedLoss(r.batch) })
+	})
+}
+
+// isVisibleBatch reports whether id is in the latest log of its chain, or below the seal of an earlier one.
+func (s *simulation) isVisibleBatch(id batchID) bool {
+	latest := s.registry.findLatestProjection(s.registry.projections[id.log].Chain)
+	seal, isAncestor := s.registry.findSealAt(latest, id.log)
+	return id.log == latest.ID() || isAncestor && id.logRange.End <= seal.Length
+}
+
 // checkStreams follows the recovery. Each spool must be empty by then, so all its frames are readable.
 func (s *simulation) checkStreams(auditor *clientHost) error {
 	hasWaiver := len(s.markedLosses) > 0 || slices.ContainsFunc(s.registry.clusterMap.Chains, func(c cluster.Chain) bool { return len(c.WaivedEpochs) > 0 })
 	for _, i := range s.streams.instruments {
 		ctx := context.Background()
 		err := cmp.Or(s.resumeFollower(ctx, auditor.client, i), s.readFrames(ctx, auditor.client, i, &frameChecker{}, &client.Position{}))
-		if client.HasUnidentifiedLoss(err) && hasWaiver {
+		if client.HasUnidentifiedLoss(err) && hasWaiver || s.endsAtLostPart(i, err) {
 			// No waived end or batch had a receipt, so every acknowledged frame precedes the gap at which this read may fail.
 			s.counters["stream: read after a waiver"]++
 			checker := &frameChecker{}
-			if err = s.readFrames(ctx, auditor.client, i, checker, &client.Position{}, client.AllowIncomplete()); client.HasUnidentifiedLoss(err) {
+			if err = s.readFrames(ctx, auditor.client, i, checker, &client.Position{}, client.AllowIncomplete()); client.HasUnidentifiedLoss(err) || s.endsAtLostPart(i, err) {
 				err = checker.checkComplete(i.prefix, i.sources)
 			}
 		}
