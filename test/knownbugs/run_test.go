@@ -137,7 +137,7 @@ func TestFixedBugsDoNotShow(t *testing.T) {
 		case isShown:
 			t.Errorf("%s shows %s again", bug.script, bug.id)
 		case err != nil:
-			t.Skipf("the setup of %s failed: %v", bug.script, err)
+			t.Errorf("%s reached no verdict, although this machine meets its requirements: %v", bug.script, err)
 		}
 	})
 }

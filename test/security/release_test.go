@@ -61,6 +61,10 @@ func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 	next.MinimumFormat = cluster.LatestFormat
 	expectResult("change of the format by the oldest supported release", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next), nil)
 	expectResult("relay of a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
+	heartbeat := protocol.Heartbeat{ClusterID: next.ClusterID, Name: c.Inventory.Servers[1].Name}
+	expectResult("heartbeat of a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeHeartbeat, heartbeat), protocol.Unavailable)
+	seal := protocol.SealRequest{ClusterID: next.ClusterID, MapFormat: cluster.OldestSupportedFormat, Epoch: projections[len(projections)-1].ID()}
+	expectResult("seal by a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSeal, seal), protocol.Unavailable)
 	// The new format makes the chain start an epoch with marks.
 	testutil.WaitUntilTrue(t, "a relay names the current epoch", func() bool {
 		projections, err = c.Client.Epochs(t.Context(), 0)

@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -94,6 +95,8 @@ type middleTest struct {
 	// tailLog has the bytes at tailRanges that the tail's current stream has received.
 	tailLog    []byte
 	tailRanges rangeset.Set
+	// tailDurable is the last durable offset that the tail's current stream has received.
+	tailDurable uint64
 }
 
 // runMiddleTest runs test in a bubble, so that synctest.Wait returns once the member has handled all input.
@@ -125,7 +128,7 @@ func runMiddleTest(t *testing.T, refusesLanes bool, test func(m *middleTest)) {
 func (m *middleTest) acceptTail() (tail *transport.Conn, isClosed *atomic.Bool) {
 	tail, isClosed = <-m.network.accepted, new(atomic.Bool)
 	m.collectFrames()
-	m.tailLog, m.tailRanges = make([]byte, len(m.log)), nil
+	m.tailLog, m.tailRanges, m.tailDurable = make([]byte, len(m.log)), nil, 0
 	link.SendOffset(tail, protocol.TypeReply, 0)
 	go func() {
 		m.network.forwardFrames(tail)
@@ -161,6 +164,10 @@ func (m *middleTest) collectFrames() {
 	m.Helper()
 	for synctest.Wait(); len(m.network.frames) > 0; {
 		frame := <-m.network.frames
+		if frame.frameType == protocol.TypeDurable {
+			m.tailDurable = binary.LittleEndian.Uint64(frame.body)
+			continue
+		}
 		start, data := batch.PeekOffset(frame.body), frame.body
 		if frame.frameType == protocol.TypePiece {
 			position := protocol.DecodePiecePosition([protocol.PiecePositionBytes]byte(data))
@@ -240,14 +247,21 @@ func TestOverlappingPieceEndsTheStream(t *testing.T) {
 func TestSuccessorThatReconnectsInMidBatchGetsAllOfIt(t *testing.T) {
 	runMiddleTest(t, false, func(m *middleTest) {
 		tail, _ := m.acceptTail()
-		m.connectHead(m.replica.ServeUpstream)
-		lane := m.connectHead(m.replica.ServeLane)
+		head, lane := m.connectHead(m.replica.ServeUpstream), m.connectHead(m.replica.ServeLane)
+		expectDurable := func(expected int) {
+			if m.tailDurable != uint64(expected) {
+				m.Errorf("durable offset at the tail = %d, expected %d", m.tailDurable, expected)
+			}
+		}
 		m.sendPiece(lane, m.log, 0, 2*testPieceBytes)
+		link.SendOffset(head, protocol.TypeDurable, uint64(m.batchBytes))
 		m.expectAtTail(0, 2*testPieceBytes)
+		expectDurable(0)
 		tail.Close()
 		m.acceptTail()
 		m.sendPiece(lane, m.log, 2*testPieceBytes, m.batchBytes)
 		m.expectAtTail(0, m.batchBytes)
+		expectDurable(m.batchBytes)
 	})
 }
 

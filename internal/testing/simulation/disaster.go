@@ -254,7 +254,7 @@ func (s *simulation) waiveGaps(store *client.Client) error {
 // of a declared range. The servers then end that range's waiver.
 func (s *simulation) checkAfterWaivers(store *client.Client, check func(*client.Client) error) error {
 	err := check(store)
-	if !errors.Is(err, client.ErrDataLost) || !s.hasUploadInLostRange() {
+	if !errors.Is(err, client.ErrDataLost) || !s.hasLateUploadInLostRange() {
 		return err
 	}
 	s.counters["restore: waiver repeated after a late upload"]++
@@ -263,9 +263,10 @@ func (s *simulation) checkAfterWaivers(store *client.Client, check func(*client.
 	return cmp.Or(s.waiveGaps(store), check(store))
 }
 
-func (s *simulation) hasUploadInLostRange() bool {
+func (s *simulation) hasLateUploadInLostRange() bool {
 	for log, batches := range s.listRestorableBatches() {
-		if projection := s.registry.projections[log]; projection != nil && len(s.registry.clusterMap.Chains[projection.Chain].ListLostRanges(log.Number).Intersect(batches)) > 0 {
+		lateBatches := batches.Subtract(s.mirror.batchesBeforeWaivers[log])
+		if projection := s.registry.projections[log]; projection != nil && len(s.registry.clusterMap.Chains[projection.Chain].ListLostRanges(log.Number).Intersect(lateBatches)) > 0 {
 			return true
 		}
 	}

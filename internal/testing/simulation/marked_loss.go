@@ -126,8 +126,18 @@ func (s *simulation) readBack(auditor *clientHost) error {
 	return nil
 }
 
+// needsNoProof reports whether o is a reservation or a plain append, which a head stores without a proof of absence.
+func needsNoProof(o *history.Operation) bool {
+	return o.Kind == history.KindReserve || o.Kind == history.KindAppend && o.Key == "" && !o.IsPinned
+}
+
+// needsByteRanges reports whether a waiver, which covers only names and keys, leaves o without its proof.
+func needsByteRanges(o *history.Operation) bool {
+	return slices.Contains([]history.Kind{history.KindRead, history.KindWrite, history.KindFileSize, history.KindListChunks, history.KindCat}, o.Kind)
+}
+
 // translateMarkedLosses replaces data_lost after such a loss by an answer that the history checker accepts only
-// if the operation concerned nothing with a receipt. Any other operation may be refused only until the declaration.
+// if the operation concerned nothing with a receipt. After the declaration, only the lost records and flagged byte ranges may be refused.
 func (s *simulation) translateMarkedLosses(operations []history.Operation) []history.Operation {
 	for index := range operations {
 		o := &operations[index]
@@ -140,11 +150,13 @@ func (s *simulation) translateMarkedLosses(operations []history.Operation) []his
 			case o.Error != protocol.DataLost || o.End < loss.startTime || err == nil && file.Chain != chainID:
 			case s.needsLostRecord(o):
 				o.Error = protocol.Unavailable
+			case needsNoProof(o):
+			case o.Start > loss.proofDeadline && (!o.HasUnidentifiedLoss || !needsByteRanges(o)):
 			case o.Kind == history.KindRead:
 				o.Error = protocol.Unwritten
 			case o.Kind == history.KindGetObject || o.Kind == history.KindStatObject:
 				o.Error = protocol.NotFound
-			case o.Start <= loss.proofDeadline || o.HasUnidentifiedLoss:
+			default:
 				o.Error = protocol.Unavailable
 			}
 		}
