@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/indexedheap"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
 )
 
@@ -41,7 +42,7 @@ type sendWindow struct {
 	estimate      throughput.Window
 	minBytes      int
 	inFlightBytes int
-	waiters       waiterHeap
+	waiters       indexedheap.Heap[*windowWaiter]
 	// searcher is the one waiter that looks for another chain on behalf of all, or nil.
 	searcher *windowWaiter
 	// slotCounts has the number of held or queued slots of each caller of a gateway. A caller's
@@ -289,31 +290,10 @@ func (w *sendWindow) notifyWaiters() {
 	}
 }
 
-// waiterHeap implements heap.Interface.
-type waiterHeap []*windowWaiter
-
-func (h waiterHeap) Len() int { return len(h) }
-func (h waiterHeap) Less(i, j int) bool {
-	return h[i].operation.startTime.Before(h[j].operation.startTime)
+// Precedes implements indexedheap.Element.
+func (w *windowWaiter) Precedes(other *windowWaiter) bool {
+	return w.operation.startTime.Before(other.operation.startTime)
 }
 
-func (h waiterHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index = i
-	h[j].index = j
-}
-
-func (h *waiterHeap) Push(value any) {
-	waiter, _ := value.(*windowWaiter)
-	waiter.index = len(*h)
-	*h = append(*h, waiter)
-}
-
-func (h *waiterHeap) Pop() any {
-	last := len(*h) - 1
-	waiter := (*h)[last]
-	waiter.index = -1
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return waiter
-}
+// SetHeapIndex implements indexedheap.Element.
+func (w *windowWaiter) SetHeapIndex(index int) { w.index = index }

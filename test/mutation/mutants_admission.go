@@ -8,7 +8,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/batcher/clientheap.go", "if a.time != b.time {", "if false {"},
 	}},
 	{"admission", "A pool serves its waiters in arrival order", testID{"internal/base/admission", "TestPoolServesClientThatHoldsLeast"}, []edit{
-		{"base/admission/pool.go", "if h[i].heldBytes != h[j].heldBytes {", "if false {"},
+		{"base/admission/pool.go", "if q.heldBytes != other.heldBytes {", "if false {"},
 	}},
 	{"admission", "One client takes a whole pool", testID{"internal/base/admission", "TestOneClientCannotTakeWholePool"}, []edit{
 		{"base/admission/pool.go", "min(p.config.LimitBytes/reserveDivisor, p.heldBytes[client])", "0"},

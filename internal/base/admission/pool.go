@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/indexedheap"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
@@ -74,7 +75,7 @@ type Pool struct {
 	// heldBytes has no zero values. queues and order hold the same non-empty queues.
 	heldBytes    map[ClientID]int
 	queues       map[ClientID]*clientQueue
-	order        queueHeap
+	order        indexedheap.Heap[*clientQueue]
 	arrivalCount uint64
 	grantCount   uint64
 	refusalCount uint64
@@ -334,31 +335,13 @@ func (p *Pool) grantWaiters() {
 	}
 }
 
-// queueHeap implements heap.Interface. Its first queue is served next.
-type queueHeap []*clientQueue
-
-func (h queueHeap) Len() int { return len(h) }
-
-func (h queueHeap) Less(i, j int) bool {
-	if h[i].heldBytes != h[j].heldBytes {
-		return h[i].heldBytes < h[j].heldBytes
+// Precedes reports whether q is served before other.
+func (q *clientQueue) Precedes(other *clientQueue) bool {
+	if q.heldBytes != other.heldBytes {
+		return q.heldBytes < other.heldBytes
 	}
-	return h[i].waiters[0].arrival < h[j].waiters[0].arrival
+	return q.waiters[0].arrival < other.waiters[0].arrival
 }
 
-func (h queueHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *queueHeap) Push(value any) {
-	queue, _ := value.(*clientQueue)
-	queue.heapIndex = len(*h)
-	*h = append(*h, queue)
-}
-
-func (h *queueHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	return last
-}
+// SetHeapIndex implements indexedheap.Element.
+func (q *clientQueue) SetHeapIndex(index int) { q.heapIndex = index }

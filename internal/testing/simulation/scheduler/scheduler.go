@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/indexedheap"
 )
 
 // maxStepsPerInterval bounds the task switches within one livelockInterval of
@@ -28,7 +30,7 @@ type Scheduler struct {
 	MaxDelay         time.Duration
 
 	now       time.Duration
-	timers    timerHeap
+	timers    indexedheap.Heap[*Timer]
 	runnable  []*task
 	current   *task
 	idle      []*coroutine
@@ -166,25 +168,8 @@ func (s *Scheduler) Cancel(timer *Timer) {
 	}
 }
 
-type timerHeap []*Timer
+// Precedes implements indexedheap.Element.
+func (t *Timer) Precedes(other *Timer) bool { return t.deadline < other.deadline }
 
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *timerHeap) Push(value any) {
-	timer, _ := value.(*Timer)
-	timer.index = len(*h)
-	*h = append(*h, timer)
-}
-
-func (h *timerHeap) Pop() any {
-	timer := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	timer.index = -1
-	return timer
-}
+// SetHeapIndex implements indexedheap.Element.
+func (t *Timer) SetHeapIndex(index int) { t.index = index }
