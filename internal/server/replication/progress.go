@@ -12,9 +12,6 @@ type Timing struct {
 	PendingSince time.Time
 	// CommitTime is when the watermark last moved, or zero.
 	CommitTime time.Time
-	// CommitLatencySum is the total time from acceptance to commit of CommitCount batches.
-	CommitLatencySum time.Duration
-	CommitCount      uint64
 }
 
 // Progress is a snapshot of a replica's offsets and timing.

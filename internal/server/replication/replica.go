@@ -222,8 +222,6 @@ func (r *Replica) releaseCommitted() batcher.Receipts {
 	count := 0
 	for ; count < len(r.window) && r.window[count].Offset < r.state.Watermark(); count++ {
 		r.window[count].storage.Release()
-		r.timing.CommitLatencySum += now.Sub(r.window[count].acceptedAt)
-		r.timing.CommitCount++
 		if r.observer != nil {
 			r.observer(r.window[count].Entries, r.window[count].Range().End)
 		}

@@ -127,6 +127,14 @@ func (s *Set) hasAllDisks() bool {
 	return !slices.ContainsFunc(s.disks, func(d *Disk) bool { return !d.isLost && (!d.isUsable() || d.readErrorCount > 0) })
 }
 
+// ListIDs returns the IDs of all disks that can have extents, including missing and lost ones.
+func (s *Set) ListIDs() (ids []string) {
+	for _, d := range s.listDisks(func(d *Disk) bool { return d.ID != "" }) {
+		ids = append(ids, d.ID)
+	}
+	return ids
+}
+
 // MarginBytes returns the free space that ordinary writes leave on a disk.
 func (s *Set) MarginBytes() uint64 { return s.config.ReserveBytes / 2 }
 

@@ -17,8 +17,6 @@ type MemoryStore struct {
 	Objects map[string][]byte
 	// Intercept, unless nil, precedes each call and may fail it. operation is "put", "get", "list" or "delete".
 	Intercept func(operation, key string) error
-	// ReadBytes counts what Get has returned.
-	ReadBytes int
 }
 
 // NewMemoryStore returns an empty store.
@@ -62,7 +60,6 @@ func (m *MemoryStore) Get(_ context.Context, key string, offset, lengthBytes int
 	if data = data[min(offset, int64(len(data))):]; lengthBytes > 0 {
 		data = data[:min(lengthBytes, int64(len(data)))]
 	}
-	m.ReadBytes += len(data)
 	return io.NopCloser(bytes.NewReader(data)), nil
 }
 
