@@ -44,12 +44,8 @@ func (f *directoryFlags) newConfig(env *environment, copier *transfer.Copier, is
 	printResult := func(result ingest.FileResult) {
 		line := resultLine{FileResult: result}
 		switch {
-		case result.Status == ingest.StatusWaiting:
-			line.Error = result.Err.Error()
-			fmt.Fprintln(env.stderr, "waiting:", line.Error)
 		case result.Err != nil:
-			line.Error = formatError(result.Err)
-			copier.OnFailure(result.Err)
+			line.Error = reportProblem(env, copier, result.Status, result.Err)
 		case result.Status == ingest.StatusChanged:
 			fmt.Fprintf(env.stderr, "changed: the name of %q holds other bytes; the present ones are in %q\n", result.Path, result.Name)
 		case isVerbose && !isJSON:
@@ -60,6 +56,16 @@ func (f *directoryFlags) newConfig(env *environment, copier *transfer.Copier, is
 		}
 	}
 	return ingest.Config{Copier: copier, Directory: f.Directory, Name: f.Name, Filter: filter, OnResult: printResult}, err
+}
+
+// reportProblem prints why a file or run waits or has failed, and returns the text for --json.
+func reportProblem(env *environment, copier *transfer.Copier, status ingest.Status, err error) string {
+	if status == ingest.StatusWaiting {
+		fmt.Fprintln(env.stderr, "waiting:", err)
+		return err.Error()
+	}
+	copier.OnFailure(err)
+	return formatError(err)
 }
 
 // formatSummary returns "" if summary counts nothing.

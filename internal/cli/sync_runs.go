@@ -27,12 +27,8 @@ func (f *runsFlags) syncRuns(env *environment, config ingest.SyncConfig, isJSON 
 	printRun := func(result ingest.RunResult) {
 		line := runLine{RunResult: result}
 		switch {
-		case result.Status == ingest.StatusWaiting:
-			line.Error = result.Err.Error()
-			fmt.Fprintln(env.stderr, "waiting:", line.Error)
 		case result.Err != nil:
-			line.Error = formatError(result.Err)
-			config.Copier.OnFailure(result.Err)
+			line.Error = reportProblem(env, config.Copier, result.Status, result.Err)
 		case !isJSON:
 			fmt.Fprintf(env.stdout, "%s: run %q, %s\n", result.Status, result.Path, cmp.Or(formatSummary(result.Summary), "unchanged since it was stored"))
 		}

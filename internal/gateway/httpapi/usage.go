@@ -21,11 +21,7 @@ const (
 )
 
 func (h *handler) serveUsage(x *exchange) error {
-	query, err := parseUsageQuery(x)
-	if err != nil {
-		return err
-	}
-	result, err := h.fetchUsage(x, query)
+	_, result, err := h.fetchUsage(x)
 	if err != nil {
 		return err
 	}
@@ -33,11 +29,7 @@ func (h *handler) serveUsage(x *exchange) error {
 }
 
 func (h *handler) serveUsagePage(x *exchange) error {
-	query, err := parseUsageQuery(x)
-	if err != nil {
-		return err
-	}
-	result, err := h.fetchUsage(x, query)
+	query, result, err := h.fetchUsage(x)
 	if err != nil {
 		return err
 	}
@@ -61,8 +53,12 @@ func parseUsageQuery(x *exchange) (query usagequery.Query, err error) {
 	return query, x.Principal.AuthorizeUsage()
 }
 
-// fetchUsage returns what query selects in the caller's scopes. Concurrent callers share one survey of the chains.
-func (h *handler) fetchUsage(x *exchange, query usagequery.Query) (client.Usage, error) {
+// fetchUsage returns the request's query, and what it selects in the caller's scopes. Concurrent callers share one survey of the chains.
+func (h *handler) fetchUsage(x *exchange) (usagequery.Query, client.Usage, error) {
+	query, err := parseUsageQuery(x)
+	if err != nil {
+		return query, client.Usage{}, err
+	}
 	all, err := h.usageSurveys.shareSurvey(func() (client.Usage, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
 		defer cancel()
@@ -72,9 +68,9 @@ func (h *handler) fetchUsage(x *exchange, query usagequery.Query) (client.Usage,
 		err = x.Memory.GrowTo(usageBytes)
 	}
 	if err != nil {
-		return client.Usage{}, err
+		return query, client.Usage{}, err
 	}
-	return query.Apply(all, x.Principal.Scopes, time.Now()), nil
+	return query, query.Apply(all, x.Principal.Scopes, time.Now()), nil
 }
 
 // usageSurveyGroup runs one survey at a time. It is safe for concurrent use.

@@ -22,28 +22,27 @@ const (
 // WaitUntilHealthy returns once every active server in the cluster map is a full
 // member of its chain's latest epoch and misses no data.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
-	store, err := client.New(c.ClientConfig())
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	return c.waitUntil(ctx, newChainCheck(ctx, store, func(cluster.Server) requirement { return requireComplete }))
+	return c.waitForServers(ctx, func(cluster.Server) requirement { return requireComplete })
 }
 
 // waitForChains waits for the servers of this cluster, and not for those that an
 // operator added, which may be down, nor for a repair, which may take long.
 func (c *Cluster) waitForChains(ctx context.Context) error {
+	return c.waitForServers(ctx, func(server cluster.Server) requirement {
+		if slices.ContainsFunc(c.servers(), func(node Node) bool { return node.Name == server.Name }) {
+			return requireMember
+		}
+		return requireNothing
+	})
+}
+
+func (c *Cluster) waitForServers(ctx context.Context, selectRequirement func(cluster.Server) requirement) error {
 	store, err := client.New(c.ClientConfig())
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return c.waitUntil(ctx, newChainCheck(ctx, store, func(server cluster.Server) requirement {
-		if slices.ContainsFunc(c.servers(), func(node Node) bool { return node.Name == server.Name }) {
-			return requireMember
-		}
-		return requireNothing
-	}))
+	return c.waitUntil(ctx, newChainCheck(ctx, store, selectRequirement))
 }
 
 // requirement is what a check demands of an active server.
