@@ -42,10 +42,10 @@ var _ = registerMutants([]mutant{
 		{"../client/catoutput.go", "return o.settings.splitsFrames &&", "return false &&"},
 	}},
 	{"R30", "A signal ends cat inside a frame", testID{"test/cli", "TestStreams"}, []edit{
-		{"cli/cat.go", "if !isSplit.Load() {", "if true {"},
+		{"cli/output.go", "if !isSplit.Load() {", "if true {"},
 	}},
 	{"R30", "A position has blobs that the consumer has not confirmed", testID{"internal/cli", "TestPositionHasOnlyConfirmedBlobs"}, []edit{
-		{"cli/cat.go", "if !o.needsConfirmations {", "if true {"},
+		{"cli/output.go", "if !o.needsConfirmations {", "if true {"},
 	}},
 	{"R30", "A position takes a part for processed after its first frame", resumedAssemblers, []edit{
 		{"client/assembly/progress.go", "if !frames.Contains(rangeset.Range{End: frameCount}) {", "if false {"},
