@@ -112,7 +112,7 @@ func (s *simulation) pickStepDirectory(at step) string {
 // damageStepFile damages the file of the step, the newest pack, the catalog, or the file of any batch of that pack's log.
 func (s *simulation) damageStepFile(at step) {
 	paths := []string{at.path, at.progress.lastPack}
-	paths = append(paths, slices.DeleteFunc(at.disks.ListFiles("/"), func(path string) bool { return classifyFile(path) != "catalog" })...)
+	paths = append(paths, at.listFiles("catalog")...)
 	if at.progress.lastPack != "" {
 		if stored := scanLog(at.machine, parsePackStart(at.progress.lastPack).log); len(stored) > 0 {
 			paths = append(paths, pick(s.Scheduler, stored...).path)
@@ -181,22 +181,18 @@ func (s *simulation) failPackRepair(target *machine) {
 
 // damagePacks damages one pack of target at different offsets on several servers of its chain.
 func (s *simulation) damagePacks(target *machine) {
-	paths := target.listPacks()
+	paths := target.listFiles("pack")
 	if len(paths) == 0 {
 		return
 	}
 	start := parsePackStart(pick(s.Scheduler, paths...))
 	for _, m := range s.pickGroup(target, 1+s.Random.IntN(3)) {
-		for _, path := range m.listPacks() {
+		for _, path := range m.listFiles("pack") {
 			if parsePackStart(path) == start {
 				s.damageFile(m, path)
 			}
 		}
 	}
-}
-
-func (m *machine) listPacks() []string {
-	return slices.DeleteFunc(m.disks.ListFiles("/"), func(path string) bool { return classifyFile(path) != "pack" })
 }
 
 // admitPackDamage is admitLoss for a range of the file of a pack.

@@ -249,7 +249,7 @@ func (s *simulation) unmountDirectory(target *machine, directory string) {
 func (s *simulation) damageFiles(m *machine) {
 	for range 1 + s.Random.IntN(3) {
 		class := pick(s.Scheduler, fileClasses...)
-		paths := slices.DeleteFunc(m.disks.ListFiles("/"), func(path string) bool { return classifyFile(path) != class })
+		paths := m.listFiles(class)
 		if len(paths) > 0 {
 			s.damageFile(m, pick(s.Scheduler, paths[len(paths)-1], pick(s.Scheduler, paths...)))
 		}
@@ -318,4 +318,9 @@ func (s *simulation) damageContent(m *machine, path string, content []byte, offs
 			m.disks.FlipBit(path, int64(offset))
 		}
 	}
+}
+
+// listFiles returns the paths for which classifyFile returns class.
+func (m *machine) listFiles(class string) []string {
+	return slices.DeleteFunc(m.disks.ListFiles("/"), func(path string) bool { return classifyFile(path) != class })
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -30,13 +29,9 @@ var finishUpgradeFault = fault{name: "end of an upgrade", inject: func(s *simula
 	}
 }}
 
-func (m *machine) listMarkFiles() []string {
-	return slices.DeleteFunc(m.disks.ListFiles("/"), func(path string) bool { return classifyFile(path) != "mark" })
-}
-
 // damageMarks damages each mark file of m: in any of the usual ways, in every copy of a record, or in a whole slot.
 func (s *simulation) damageMarks(m *machine) {
-	for _, path := range m.listMarkFiles() {
+	for _, path := range m.listFiles("mark") {
 		slotStart := int64(s.Random.IntN(2) * markSlotBytes)
 		switch s.Random.IntN(3) {
 		case 0:
@@ -57,14 +52,14 @@ func (s *simulation) damageMarks(m *machine) {
 func (s *simulation) restoreOldMarks(target *machine) {
 	earlier := map[string][]byte{}
 	for _, m := range s.pickGroup(target, maxMachineCount) {
-		for _, path := range m.listMarkFiles() {
+		for _, path := range m.listFiles("mark") {
 			earlier[m.name+path] = m.disks.DurableContent(path)
 		}
 	}
 	s.startBurst(4)
 	s.waitForEvent(eventReceipt, time.Second)
 	newOutage(3, func(s *simulation, m *machine) {
-		for _, path := range m.listMarkFiles() {
+		for _, path := range m.listFiles("mark") {
 			if content := earlier[m.name+path]; len(content) > 0 {
 				s.recordLoss(m, "stale mark", path)
 				m.disks.Overwrite(path, 0, content)

@@ -87,7 +87,7 @@ func (s *simulation) hasUnmergedBatch(chain *cluster.Chain) bool {
 func (s *simulation) damageEveryPack(target *machine) {
 	chain := s.findChain(target)
 	group := s.pickGroup(target, maxMachineCount)
-	targetPaths := target.listPacks()
+	targetPaths := target.listFiles("pack")
 	if chain == nil || len(chain.Servers) != cluster.ReplicaCount || len(group) != cluster.ReplicaCount || len(targetPaths) == 0 || s.hasUnmergedBatch(chain) {
 		return
 	}
@@ -121,7 +121,7 @@ func (s *simulation) damageEveryPack(target *machine) {
 // findIntactPacks returns each machine's path of the pack at start, or nil unless all stay and have a whole copy.
 func findIntactPacks(group []*machine, start packStart) (paths []string) {
 	for _, m := range group {
-		candidates := slices.DeleteFunc(m.listPacks(), func(path string) bool { return parsePackStart(path) != start })
+		candidates := slices.DeleteFunc(m.listFiles("pack"), func(path string) bool { return parsePackStart(path) != start })
 		if m.isLeaving || m.isClaimed || len(candidates) != 1 {
 			return nil
 		}

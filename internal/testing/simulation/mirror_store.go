@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
+	"github.com/rivenmoor/chainstore/internal/testing/storetest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -185,15 +186,6 @@ func (m *mirrorStore) List(_ context.Context, directory string, visit func(objec
 	return nil
 }
 
-func (m *mirrorStore) ListDirectories(ctx context.Context, directory string) (directories []string, err error) {
-	err = m.List(ctx, directory, func(object objectstore.Object) {
-		if name, _, isBelow := strings.Cut(object.Key[len(directory):], "/"); isBelow {
-			directories = append(directories, directory+name+"/")
-		}
-	})
-	return slices.Compact(directories), err
-}
-
 func (m *mirrorStore) Delete(_ context.Context, key string) error {
 	if err := m.startRequest(); err != nil {
 		return err
@@ -209,4 +201,8 @@ func (m *mirrorStore) Delete(_ context.Context, key string) error {
 		return protocol.Errorf(protocol.Unavailable, "the connection to the store was reset")
 	}
 	return nil
+}
+
+func (m *mirrorStore) ListDirectories(ctx context.Context, directory string) ([]string, error) {
+	return storetest.ListDirectories(ctx, m, directory)
 }

@@ -77,8 +77,13 @@ func (m *MemoryStore) List(_ context.Context, directory string, visit func(objec
 }
 
 // ListDirectories implements objectstore.Store.
-func (m *MemoryStore) ListDirectories(ctx context.Context, directory string) (directories []string, err error) {
-	err = m.List(ctx, directory, func(object objectstore.Object) {
+func (m *MemoryStore) ListDirectories(ctx context.Context, directory string) ([]string, error) {
+	return ListDirectories(ctx, m, directory)
+}
+
+// ListDirectories derives the method of that name from store.List, which must visit the keys in order.
+func ListDirectories(ctx context.Context, store objectstore.Store, directory string) (directories []string, err error) {
+	err = store.List(ctx, directory, func(object objectstore.Object) {
 		if name, _, isBelow := strings.Cut(object.Key[len(directory):], "/"); isBelow {
 			directories = append(directories, directory+name+"/")
 		}
