@@ -390,6 +390,30 @@ func TestPatchOfADestroyedPackFails(t *testing.T) {
 	})
 }
 
+// Every range of a failed disk is Damaged, but only until that disk works again.
+func TestPackThatARestoreFindsDeletedOnAFailedDiskStaysDamaged(t *testing.T) {
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.writeArchived()
+		deleted := m.listExpectedPacks(*m.committed.Load())[0]
+		m.disks.Delete(slices.Min(m.findFiles(`\.pack$`)))
+		m.setFault(failMatching("/data/archive0", syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite))
+		for version := range uint64(3) {
+			m.check(m.PutClusterMap(version, nil))
+		}
+		waitForBackgroundTasks()
+		if err := m.Restore(diskqueue.Repair, m.log.id, deleted.Range, newFetch()); !errors.Is(err, storage.ErrNoValidCopy) {
+			m.t.Fatalf("Restore without a peer = %v, expected %v", err, storage.ErrNoValidCopy)
+		}
+		m.clearFault()
+		waitForBackgroundTasks()
+		if actual := m.State(m.log.id).Damaged; !slices.Equal(actual, rangeset.Set{deleted.Range}) {
+			m.t.Fatalf("damaged ranges = %v, expected %v", actual, deleted.Range)
+		}
+		m.repairLog(m.log)
+		m.checkComplete(m.expected)
+	})
+}
+
 func TestLostLogDiskCostsOnlyUnarchivedData(t *testing.T) {
 	runArchiveMachine(t, 3, func(m *archiveMachine) {
 		m.writeUnarchived()

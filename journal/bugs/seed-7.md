@@ -38,4 +38,4 @@ The probe of P5 queues behind them in the same client.
 
 None is in the product. What remains untried is in the client: a new prefix that passes the backlog of the others, and a window that grows while the chain is limited by latency.
 A window that [grows with its oldest write's wait](../backlog-order.md) was built later. All 10 seeds still fail.
-- **Later seeds:** At 98c35a34, appends succeeded after 15.4 s in seed 8300003893, with hard archive disks and no page cache. In the same 5,000 seeds, 8300004690 kept a segment whose batches were all in packs, at 6aaa4cb9. Neither cause is confirmed.
+- **Later seeds:** At 98c35a34, appends succeeded after 15.4 s in seed 8300003893, with hard archive disks and no page cache. Its cause is not confirmed.

@@ -60,6 +60,8 @@ func (s *Service) Restore(class diskqueue.Class, log cluster.EpochID, damaged ra
 		r.fetchRecords = nil // No pack can be built from a batch without metadata.
 	}
 	if disk.IsAbsent(r.scanner.Err) && view.IsPack {
+		// The damage of a failed disk is not marked, and ends with its failure. Nothing would then restore the index.
+		s.config.Extents.MarkRangesDamaged(view, damage)
 		s.config.Extents.MarkIndexLost(view)
 	} else if disk.IsAbsent(r.scanner.Err) {
 		s.config.Extents.SuspectIndex(view)

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (
@@ -402,8 +403,8 @@ func (s *simulation) checkConvergence() error {
 			status := m.server.Status()
 			isComplete := status.MissingBytes != nil && *status.MissingBytes == 0 && !member.Repairing
 			if !status.IsServing || status.Projection.ID() != latest.ID() || !isComplete || len(status.Alarms) > 0 {
-				return fmt.Errorf("%s has epoch=%v latest_epoch=%v is_serving=%t repairing=%t missing=%v alarms=%q",
-					m.name, status.Projection.ID(), latest.ID(), status.IsServing, member.Repairing, status.Missing, status.Alarms)
+				return fmt.Errorf("%s has epoch=%v latest_epoch=%v is_serving=%t repairing=%t missing=%v missing_bytes=%s alarms=%q",
+					m.name, status.Projection.ID(), latest.ID(), status.IsServing, member.Repairing, status.Missing, transport.EncodeJSON(status.MissingBytes), status.Alarms)
 			}
 		}
 	}
