@@ -6,3 +6,5 @@
 - **Why the server is right:** It has reported that batch to nobody, and R5 forbids it to rely on the file. It copies the batch again.
 - **Cause:** The checker excused the directory's *newest* segment after a failed sync, which assumed one writer per log. It also excused that segment if the failed sync was someone else's, such as the indexer's.
 - **Fix:** It excuses exactly the segment that the failing task has created and not yet made durable. That is stricter for every other segment.
+- **The fix was incomplete:** With two log disks, each operation runs in its own task, so the checker never matched the sync with the creation, and excused nothing. Seed 9230000027 of a later commit showed that.
+  It now follows the task that started those. The same mistake had kept faults from being aimed at the naming of a reused file on such servers.

@@ -256,9 +256,18 @@ func (s *simulation) cutPower(m *machine) {
 	m.disks.Crash(s.Random)
 }
 
-// findUnnamedSegment returns the segment in directory that the current task has created and not yet made durable, or "".
+// findCallerID identifies the task that has requested the current operation on a log disk of m.
+// A server with several log disks runs each operation in a new task, so that its caller can abandon it.
+func (s *simulation) findCallerID(m *machine) uint64 {
+	if len(m.directories)-len(m.archiveDirectories) > 1 {
+		return s.ParentTaskID()
+	}
+	return s.CurrentTaskID()
+}
+
+// findUnnamedSegment returns the segment in directory that the calling task has created and not yet made durable, or "".
 func (s *simulation) findUnnamedSegment(m *machine, directory string) string {
-	if path := m.unnamedSegments[s.CurrentTaskID()]; filepath.Dir(path) == directory {
+	if path := m.unnamedSegments[s.findCallerID(m)]; filepath.Dir(path) == directory {
 		return path
 	}
 	return ""
@@ -275,17 +284,17 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 	err := s.simulateDisk(m, operation, path, isCached)
 	switch {
 	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
-		m.unnamedSegments[s.CurrentTaskID()] = path
+		m.unnamedSegments[s.findCallerID(m)] = path
 	case operation == memoryfilesystem.OperationOpen && m.overwrites[path] != nil && m.overwrites[path].hasWriter && !m.overwrites[path].isOpened:
 		m.overwrites[path].isOpened = true
-		m.unnamedSegments[s.CurrentTaskID()] = path
+		m.unnamedSegments[s.findCallerID(m)] = path
 	case operation == memoryfilesystem.OperationRename && err == nil && isSpare(path):
 		return s.checkRemoval(m, m.retiredPaths[path])
 	case operation == memoryfilesystem.OperationOpen && classifyFile(path) == "segment":
 		delete(m.failedSegments, path)
 	case operation == memoryfilesystem.OperationSyncDirectory && s.findUnnamedSegment(m, path) != "":
 		m.failedSegments[s.findUnnamedSegment(m, path)] = err != nil
-		delete(m.unnamedSegments, s.CurrentTaskID())
+		delete(m.unnamedSegments, s.findCallerID(m))
 	case operation == memoryfilesystem.OperationRemove && err == nil && holdsBatches(path) && !m.failedSegments[path]:
 		return s.checkRemoval(m, path)
 	case operation == memoryfilesystem.OperationRemove && err == nil && classifyFile(path) == "mark":

@@ -44,6 +44,9 @@ func (p *Process) Go(function func()) {
 	}
 	p.scheduler.lastID++
 	t := &task{id: p.scheduler.lastID, process: p, index: len(p.tasks), function: function}
+	if parent := p.scheduler.current; parent != nil {
+		t.parentID = parent.id
+	}
 	p.tasks = append(p.tasks, t)
 	p.scheduler.runnable = append(p.scheduler.runnable, t)
 }

@@ -16,8 +16,9 @@ type killed struct{}
 // task is one call of Process.Go. It is either running, blocked in a Signal, or
 // in exactly one queue from which it will be resumed.
 type task struct {
-	id      uint64
-	process *Process
+	// parentID is that of the task that called Process.Go, or zero.
+	id, parentID uint64
+	process      *Process
 	// index is the position in process.tasks.
 	index     int
 	function  func()
@@ -37,6 +38,9 @@ type coroutine struct {
 
 // CurrentTaskID identifies the task that calls it.
 func (s *Scheduler) CurrentTaskID() uint64 { return s.current.id }
+
+// ParentTaskID identifies the task that has started the one that calls it.
+func (s *Scheduler) ParentTaskID() uint64 { return s.current.parentID }
 
 func (s *Scheduler) getCoroutine() *coroutine {
 	if last := len(s.idle) - 1; last >= 0 {
