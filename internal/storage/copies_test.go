@@ -3,8 +3,11 @@ package storage_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
@@ -85,5 +88,66 @@ func TestDamageIsNotProvenOnADiskWhoseLatestWriteFailed(t *testing.T) {
 		m.clearFault()
 		waitForBackgroundTasks()
 		expectProof(true)
+	})
+}
+
+// The kernel fails a write, and falsifies reads, before that write returns.
+func TestDamageIsProvenOnlyAfterTheWritesInProgressHaveSucceeded(t *testing.T) {
+	testCases := []struct {
+		delay    time.Duration
+		result   error
+		expected bool
+	}{
+		{100 * time.Millisecond, nil, true},
+		{100 * time.Millisecond, syscall.EIO, false},
+		{5 * time.Second, nil, false},
+	}
+	for _, testCase := range testCases {
+		runMachine(t, 1, func(m *machine) {
+			_, log := m.startWithLog()
+			m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
+			waitForBackgroundTasks()
+			m.setFault(func(operation memoryfilesystem.Operation, _ string) error {
+				if operation != memoryfilesystem.OperationWrite {
+					return nil
+				}
+				time.Sleep(testCase.delay)
+				return testCase.result
+			})
+			go func() { _ = m.Probe() }()
+			synctest.Wait()
+			if actual := m.IsDamageProven(log.id, log.batches[0].Range()); actual != testCase.expected {
+				m.t.Errorf("%+v: is_proven=%t", testCase, actual)
+			}
+			m.clearFault()
+			waitForBackgroundTasks()
+		})
+	}
+}
+
+func TestWriteThatBeganBeforeAFailureRestoresNoProof(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		_, log := m.startWithLog()
+		m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation != memoryfilesystem.OperationWrite {
+				return nil
+			}
+			if strings.Contains(path, "probe") {
+				return syscall.EIO
+			}
+			time.Sleep(100 * time.Millisecond)
+			return nil
+		})
+		results := make(chan error)
+		go func() { results <- m.WriteMark(log.id, log.batches[0].Range().End) }()
+		synctest.Wait()
+		if m.Probe() == nil {
+			m.t.Error("Probe = nil, expected an error")
+		}
+		m.check(<-results)
+		if m.IsDamageProven(log.id, log.batches[0].Range()) {
+			m.t.Error("the damage is proven, although no write has begun since the failed one")
+		}
 	})
 }

@@ -6,5 +6,8 @@
   A disk fails only after three writes, and a server's last log disk never does. The same proof lets a seal omit a batch, and an operator declare a loss.
 - **Fix:** No file search is a proof while the latest write to some disk has failed. That is checked before and after the reads. A test write every 2 s ends that state, and cannot succeed on an aborted journal.
   Distrusting the one file until a restart was rejected: it misses the other files of that filesystem, and keeps a seal provisional after a transient error.
-- **Remainder:** A read between the kernel's failure and the return of the write still counts. `data_lost` needs that on every server, in two successive searches.
-- **Test:** `TestDamageIsNotProvenOnADiskWhoseLatestWriteFailed`.
+- **Second fix:** A read between the kernel's failure and the return of the write still counted. A proof now waits up to 1 s for the writes that were in progress on its disks when its reads ended.
+  A log's write and its sync are one such write, so a segment has no other unsynced bytes. Also, a write that began before a failure no longer ends that state by its success.
+  A test write after each proof was rejected: a reader of a lost block, and each retry of its repair, would cost the live log two syncs.
+- **Remainder:** The kernel may fail a background writeback of another file, which no write reports yet. That was not seen to falsify a segment. Only a simulated filesystem has tested the second fix.
+- **Tests:** `TestDamageIsNotProvenOnADiskWhoseLatestWriteFailed`, and the two after it.

@@ -43,6 +43,12 @@ var _ = registerMutants([]mutant{
 	{"R15", "A missing disk is declared lost automatically", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"storage/disk/identity.go", "return d.isNew && d.Path == known.Path", "return d.Path == known.Path"},
 	}},
+	{"R14", "Damage is proven during a write that fails", testID{"internal/storage", "TestDamageIsProvenOnlyAfterTheWritesInProgressHaveSucceeded"}, []edit{
+		{"storage/disk/monitor.go", "return len(d.pendingWrites) == 0 ||", "return true ||"},
+	}},
+	{"R14", "An earlier write's success hides a failure", testID{"internal/storage", "TestWriteThatBeganBeforeAFailureRestoresNoProof"}, []edit{
+		{"storage/disk/monitor.go", " && number > d.lastWriteAtFailure:", " && number > 0:"},
+	}},
 	{"R14", "A disk whose latest write failed proves damage", testID{"internal/storage", "TestDamageIsNotProvenOnADiskWhoseLatestWriteFailed"}, []edit{
 		{"storage/disk/set.go", "return d.failureCount > 0 })", "return false })"},
 	}},

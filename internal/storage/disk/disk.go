@@ -59,7 +59,12 @@ type Disk struct {
 	writeCount, taskCount, stalledTickCount int
 	// hungQueueTickCount is the number of intervals for which Queue has been hung, and readTickCount the age of its oldest read.
 	hungQueueTickCount, readTickCount int
-	// failureCount is the number of consecutive failed writes.
+	// Tracked writes are numbered from 1. pendingWrites has those in progress, in order. Those up to
+	// lastWriteAtFailure began before the latest failure. writeWaiterCount tasks are in WaitForEarlierWrites.
+	pendingWrites                 []uint64
+	lastWrite, lastWriteAtFailure uint64
+	writeWaiterCount              int
+	// failureCount is the number of failed writes since one that began after them has succeeded.
 	failureCount           int
 	isActive, isInspecting bool
 	hasMainReserve         bool

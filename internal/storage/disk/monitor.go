@@ -21,6 +21,8 @@ const (
 	// probed every probeTickCount. Unlike a clock, a count ignores a paused process.
 	hangTickCount  = 40
 	probeTickCount = 8
+	// earlierWriteTimeout is below the timeout of a peer's fetch.
+	earlierWriteTimeout = time.Second
 )
 
 // TrackWrite runs a write of sizeBytes to d when it is the turn of class, and updates the
@@ -39,16 +41,13 @@ func (d *Disk) scheduleWrite(class diskqueue.Class, sizeBytes, allocatedBytes ui
 	return d.Queue.Run(diskqueue.Requester{Class: class}, int(sizeBytes), func() error { return d.trackWrite(allocatedBytes, write) })
 }
 
-// beginOperation makes the monitor watch for a hang until endOperation.
-func (d *Disk) beginOperation(allocatedBytes uint64) {
-	d.set.withMutex(func() {
-		d.writeCount++
-		d.space.AvailableBytes -= min(allocatedBytes, d.space.AvailableBytes)
-		if !d.isActive {
-			d.isActive = true
-			d.wakeup.Notify()
-		}
-	})
+// beginOperation makes the monitor watch for a hang until endOperation. It needs the mutex.
+func (d *Disk) beginOperation() {
+	d.writeCount++
+	if !d.isActive {
+		d.isActive = true
+		d.wakeup.Notify()
+	}
 }
 
 // endOperation needs the mutex.
@@ -71,19 +70,32 @@ func (d *Disk) beginTask() {
 func (d *Disk) endTask() { d.taskCount-- }
 
 func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
-	d.beginOperation(sizeBytes)
+	var number uint64
+	d.set.withMutex(func() {
+		d.beginOperation()
+		d.space.AvailableBytes -= min(sizeBytes, d.space.AvailableBytes)
+		d.lastWrite++
+		number = d.lastWrite
+		d.pendingWrites = append(d.pendingWrites, number)
+	})
 	err := write()
 	var isFailing bool
 	d.set.withMutex(func() {
 		d.endOperation()
+		d.pendingWrites = slices.DeleteFunc(d.pendingWrites, func(other uint64) bool { return other == number })
+		if d.writeWaiterCount > 0 {
+			d.set.changed.Broadcast()
+		}
 		switch {
-		case err == nil:
+		case err == nil && number > d.lastWriteAtFailure:
 			d.failureCount = 0
+		case err == nil:
 		case filesystem.IsNoSpace(err):
 			d.space.AvailableBytes = 0
 		case filesystem.IsResourceShortage(err):
 		default:
 			d.failureCount++
+			d.lastWriteAtFailure = d.lastWrite
 			isFailing = d.failureCount >= AttemptCount
 		}
 	})
@@ -94,6 +106,18 @@ func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
 		d.set.changeState(func() { d.set.failDisk(d, err) })
 	}
 	return err
+}
+
+// WaitForEarlierWrites reports whether the writes that are in progress end within earlierWriteTimeout. The kernel may
+// already have failed one of them, and falsified a read. ListForProof shows that failure only once the write has returned.
+func (d *Disk) WaitForEarlierWrites() bool {
+	s := d.set
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lastWrite := d.lastWrite
+	d.writeWaiterCount++
+	defer func() { d.writeWaiterCount-- }()
+	return s.changed.WaitUntil(s.runtime, &s.mutex, earlierWriteTimeout, func() bool { return len(d.pendingWrites) == 0 || d.pendingWrites[0] > lastWrite })
 }
 
 // failDisk stops writing to d unless it is the last usable log disk. It needs changeState.

@@ -60,7 +60,7 @@ type Set struct {
 
 	// mutex guards the fields below and the mutable fields of each Disk.
 	mutex sync.Mutex
-	// changed announces Stop, a lost, hung or reopened disk, and a result in RunOnDisks.
+	// changed announces Stop, a lost, hung or reopened disk, an awaited write, and a result in RunOnDisks.
 	changed         platform.Condition
 	disks           []*Disk
 	catalogLocation CatalogLocation
@@ -191,7 +191,7 @@ func (s *Set) RunOnDisks(disks []*Disk, action func(*Disk) error) (results []err
 // RunOnPromptDisks is RunOnDisks for an action that needs only one disk. After timeout, it stops
 // waiting for the others once one has succeeded, or at once if hasSucceeded is true. Their actions go on.
 func (s *Set) RunOnPromptDisks(disks []*Disk, action func(*Disk) error, timeout time.Duration, hasSucceeded bool) (results []error) {
-	isFinished := s.startOnDisks(disks, action, func(d *Disk) { d.beginOperation(0) }, (*Disk).endOperation, &results)
+	isFinished := s.startOnDisks(disks, action, func(d *Disk) { s.withMutex(d.beginOperation) }, (*Disk).endOperation, &results)
 	if !s.waitUntil(timeout, isFinished) && !hasSucceeded {
 		s.waitUntil(platform.NoTimeout, func() bool { return isFinished() || slices.Contains(results, nil) })
 	}

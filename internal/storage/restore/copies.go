@@ -26,6 +26,12 @@ func (s *Service) VisitCopies(log cluster.EpochID, r rangeset.Range, visit func(
 			return fmt.Errorf("read range %v from %s: %w", r, g.Path(), err)
 		}
 	}
+	for index, g := range segments {
+		// The segments of a disk are adjacent.
+		if (index == 0 || g.Disk != segments[index-1].Disk) && !g.Disk.WaitForEarlierWrites() {
+			return fmt.Errorf("a write to disk %s has not returned, and its failure would falsify the reads of range %v", g.Disk.ID, r)
+		}
+	}
 	// A concurrent restore can move the only copy to a file that was not listed, and a concurrent write error can falsify the reads.
 	current, err := s.ListCandidateSegments(log, r)
 	if err == nil && !slices.Equal(current, segments) {
