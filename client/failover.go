@@ -88,10 +88,10 @@ func (f *failover) run() error {
 		}
 		switch active := &f.candidates[f.active]; {
 		case !active.isDone && f.router.isInOutage():
-			wakeTime = earlierTime(wakeTime, f.placeDuringOutage(now))
+			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now, true))
 		case !f.isRefused(now):
 			wakeTime = earlierTime(wakeTime, f.leaveIfLate(now))
-			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
+			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now, false))
 		default:
 			if active.err == nil || active.err.Code != ErrNoSpace && active.err.Code != ErrOverloaded {
 				f.router.recordChainFailure(active.chain, now)
@@ -146,16 +146,17 @@ func (f *failover) isRefused(now time.Time) bool {
 }
 
 // leaveIfSuspected moves the append from a silent or stalled head, once another chain is known
-// to do better. A stalled head first gets the time to hand the append back. It returns the
-// time by which it must be called again.
-func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
+// to do better. A stalled head first gets the time to hand the append back. During an outage, an append without
+// an attempt needs such a chain too, and waits for it at its first chain. It returns the time by which it must be called again.
+func (f *failover) leaveIfSuspected(now time.Time, isOutage bool) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
 	suspected := c.suspicion
 	isSearching := !c.isQueued() || c.window.claimSearch(&c.slot)
 	if suspected.isZero() && c.isQueued() {
 		suspected.since = f.router.findAvoidanceStart(c.chain, now)
 	}
-	if suspected.isZero() {
+	isIdle := isOutage && !c.isInFlight() && !c.isQueued()
+	if suspected.isZero() && !isIdle {
 		return now.Add(maxWait)
 	}
 	var watcher platform.Signal
@@ -164,12 +165,17 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	}
 	rank, retryTime := f.router.findAlternative(f.ranking, suspected, now, watcher, f.isExcluded)
 	switch {
+	case rank < 0 && isIdle && !f.isExcluded(0):
+		f.activateRank(0, now)
+		return retryTime
 	case rank < 0 && isSearching:
 		return retryTime
 	case rank < 0:
 		return now.Add(maxWait)
 	}
-	f.router.avoidChain(c.chain, causeStall, now)
+	if !isIdle {
+		f.router.avoidChain(c.chain, causeStall, now)
+	}
 	if c.isInFlight() {
 		c.call.Cancel()
 		timer := f.router.getTimer(roleHead)

@@ -33,7 +33,7 @@ func TestRestartOfAFleetCostsFewDialsAndConnections(t *testing.T) {
 	const (
 		chainCount, appendCount                  = 100, 30
 		downTime, sealedTime                     = 20 * time.Second, 6 * time.Second
-		maxDialCount, maxConnectionCount, maxLag = 200, 6, 100 * time.Millisecond
+		maxDialCount, maxConnectionCount, maxLag = 180, 6, 100 * time.Millisecond
 	)
 	runMockWithLoad(t, chainCount, func(m *mockCluster, _ *Client) {
 		sockets := &countingNetwork{Network: m.sockets}
@@ -114,4 +114,27 @@ func TestAppendFindsTheOnlyChainThatReturns(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval(t *testing.T) {
+	const chainCount, rank = 20, 10
+	const answerDelay, maxLatency = 2 * maxSearchInterval, 4 * time.Second
+	runMockWithLoad(t, chainCount, func(m *mockCluster, c *Client) {
+		m.warmUp(c)
+		expected := m.rankChains()[rank]
+		for id, chain := range m.chains {
+			if id != expected {
+				chain.killServers()
+			}
+		}
+		m.chains[expected].intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeTopology {
+				platform.Sleep(m.chains[expected].servers[0].process, answerDelay)
+			}
+			return nil
+		}
+		if actual, latency := m.appendText(c, "camera", "frame"); actual != expected || latency > maxLatency {
+			t.Errorf("chain=%d latency=%v, expected chain %d within %v", actual, latency, expected, maxLatency)
+		}
+	})
 }

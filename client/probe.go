@@ -224,6 +224,7 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall)
 func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 	state := &chain.load.probes[roleHead]
 	observePeakLatency(chain, state.measureDelay(), now)
+	r.outage.recordProbe(chain)
 	// A head of the first release does not say whether its chain commits.
 	mayBeStalled := !state.hasFailed && (state.load == nil || state.load.IsStalled)
 	if !mayBeStalled {

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
@@ -21,14 +20,6 @@ const (
 	// times their number, which leaves the next head's processor to the requests that cannot move. A smaller spread is omitted.
 	pollSpreadPerConnection      = 10 * time.Millisecond
 	minPollSpread, maxPollSpread = 500 * time.Millisecond, 6 * time.Second
-
-	// alternativeLifetime is how long a probe's answer shows that a chain takes appends.
-	alternativeLifetime = time.Second
-	// Several chains rarely fail at once, and a pause of all must not multiply connections.
-	// So a search probes a second chain after secondProbeMultiple silence timeouts, and one
-	// more for each searchInterval.
-	secondProbeMultiple = 6
-	searchInterval      = 1500 * time.Millisecond
 )
 
 // avoidanceCause is the reason why an append leaves a chain.
@@ -328,74 +319,4 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 		minInterval: rule.duration, needsProbe: rule.needsProbe,
 	}
 	chain.forEachWindow((*sendWindow).notifyWaiters)
-}
-
-// findAlternative returns the index in ranking of a chain that does better than one that has
-// been suspected. isExcluded marks the indexes to skip. If there is
-// none yet it returns -1, and the caller tries again at retryTime or when watcher is notified.
-//
-// The evidence is the answer to a probe that was sent during the suspicion. It counts only
-// from computeMoveTime on. So nothing moves if every server is paused or overloaded, or if this
-// client's own link or processor is.
-func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int, retryTime time.Time) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	suspicionStart := suspected.since
-	age := now.Sub(suspicionStart)
-	probeLimit := 1 + int(age/searchInterval)
-	retryTime = suspicionStart.Add(secondProbeMultiple * r.timers[roleHead].SilenceTimeout())
-	if !now.Before(retryTime) {
-		probeLimit++
-		retryTime = now.Add(recheckInterval)
-	}
-	var unusable []*chainView
-	for index := 0; index < len(ranking) && probeLimit > 0; index++ {
-		chain := r.topology.findChain(ranking[index])
-		if isExcluded(index) {
-			continue
-		}
-		state := &chain.load.probes[roleHead]
-		address := r.topology.locateServer(chain, roleHead)
-		if r.describeChain(chain, now).IsImpaired {
-			// The next regular probe of a chain that was slow may be seconds away.
-			if chain.load.avoidance.cause == causeLatency && isAvoided(chain, now) && state.sendTime.Before(suspicionStart) {
-				r.probeServer(chain, roleHead, address)
-				state.addWatcher(watcher)
-			}
-			continue
-		}
-		lifetime := alternativeLifetime
-		if state.load != nil && state.load.IsStalled {
-			// Most stalls are one slow sync.
-			lifetime = min(max(age/2, recheckInterval, state.computeBackoff()), lifetime)
-		}
-		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < lifetime
-		switch {
-		case !suspected.isSilent && age < chain.load.peakLatency.measure(now)-minLateAge:
-			// Overloaded heads report stalls in turn, and a move would only send the write again.
-			retryTime = earlierTime(retryTime, now.Add(minLateAge))
-		case !isFresh:
-			r.probeServer(chain, roleHead, address)
-			state.addWatcher(watcher)
-			unusable = append(unusable, chain)
-		case state.hasFailed && !state.isInconclusive:
-			r.startAvoidance(chain, causeFailure, now)
-			r.outage.recordFailure(chain, now)
-			continue
-		case !state.acceptsWrites():
-			retryTime = earlierTime(retryTime, state.answerTime.Add(lifetime))
-			unusable = append(unusable, chain)
-		default:
-			readyTime := state.computeMoveTime(suspicionStart, r.timers[roleHead].ProbeDelay())
-			if !now.Before(readyTime) {
-				for _, skipped := range unusable {
-					r.startAvoidance(skipped, causeStall, now)
-				}
-				return index, now
-			}
-			retryTime = earlierTime(retryTime, readyTime)
-		}
-		probeLimit--
-	}
-	return -1, retryTime
 }

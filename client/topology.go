@@ -18,6 +18,8 @@ import (
 const (
 	// mapRefreshInterval is the mean time between map refreshes of an active client.
 	mapRefreshInterval = time.Minute
+	// While a chain is silent, a refresh tries up to roundLength servers in each failureRefreshInterval.
+	failureRefreshInterval = 6 * time.Second
 	// refusalTimeout ends the first discovery if every endpoint refuses or closes connections.
 	// A write goes on waiting for servers that are not listening.
 	refusalTimeout = 2 * time.Second
@@ -280,10 +282,10 @@ func (t *topology) refreshMapIfDue(now time.Time) {
 }
 
 // refreshMapAfterFailure looks for a chain's replacement servers, at most once per
-// probeTimeout however many chains fail.
+// failureRefreshInterval however many chains fail.
 func (t *topology) refreshMapAfterFailure(now time.Time) {
 	t.mutex.Lock()
-	isDue := now.Sub(t.lastMapRefresh).Abs() >= probeTimeout
+	isDue := now.Sub(t.lastMapRefresh).Abs() >= failureRefreshInterval
 	if isDue {
 		t.lastMapRefresh = now
 	}

@@ -59,7 +59,7 @@ var _ = registerMutants([]mutant{
 		{"../client/slowchain.go", "if age < peakLatencyMultiple*", "if age < 0*"},
 	}},
 	{"P5", "A stalled append moves to a chain that was as slow a moment ago", testID{"client", "TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo"}, []edit{
-		{"../client/router.go", "case !suspected.isSilent && age <", "case false && age <"},
+		{"../client/search.go", "case !suspected.isSilent && age <", "case false && age <"},
 	}},
 	{"P5", "An append waits for a starved head", testID{"client", "TestLateAppendMovesOnlyIfItsHeadReportsACause"}, []edit{
 		{"../client/slowchain.go", "state.load.IsStarved ||", "false ||"},
@@ -69,6 +69,12 @@ var _ = registerMutants([]mutant{
 	}},
 	{"P5", "All clients connect to the next head at once", testID{"client", "TestClientsOfABusyServerSpreadTheirSearchesForItsSuccessor"}, []edit{
 		{"../client/router.go", "spread >= minPollSpread", "spread < 0"},
+	}},
+	{"P5", "Each append of an outage probes further chains", testID{"client", "TestRestartOfAFleetCostsFewDialsAndConnections"}, []edit{
+		{"../client/search.go", "if o := &r.outage; o.isActive() {", "if o := &r.outage; false {"},
+	}},
+	{"P5", "The search of an outage ignores a late answer", testID{"client", "TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval"}, []edit{
+		{"../client/probe.go", "r.outage.recordProbe(chain)", ""},
 	}},
 	{"P5", "A refused dial marks a write as a retry", testID{"client", "TestRefusedDialDoesNotMarkAPinnedAppendAsARetry"}, []edit{
 		{"../client/errors.go", "if isDialFailure(err) || platform.IsCertificateError(err) {", "if platform.IsCertificateError(err) {"},
