@@ -1,7 +1,6 @@
 package client
 
 import (
-	"os"
 	"sync"
 	"time"
 
@@ -249,7 +248,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	// A backlog spreads over the chains by itself. Moves would only lengthen the interval until
 	// the next one, which the client needs once the backlog is gone.
-	if !chain.smallWindow.hasBacklog() && !hasNoCongestionMoves {
+	if !chain.smallWindow.hasBacklog() {
 		r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)
 	}
 }
@@ -321,5 +320,3 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 	}
 	chain.forEachWindow((*sendWindow).notifyWaiters)
 }
-
-var hasNoCongestionMoves = os.Getenv("NO_CONGESTION_MOVES") != ""

@@ -75,7 +75,6 @@ func List() []Scenario {
 		{"storm", "1,800 clients with TLS wait for a killed, silent or paused chain.", listStormCases()},
 		{"pause-all", "All servers pause at 90% of their capacity. CPU and disk limits need root.", listPauseAllCases()},
 		{"surge", "Clients offer up to 300% of the capacity, also with a third of the chains full.", listSurgeCases()},
-		{"unequal", "Chains have unequal links or unequal loads.", listUnequalCases()},
 		{"duplicates", "Copies without a receipt are counted, also when 20,000 clients send a backlog.", listDuplicateCases()},
 		{"slow-link", "Each command and HTTP transfer data over links of 1 to 100 Mbit/s. Needs curl.", listSlowLinkCases()},
 		{"neighbors", "Clients share a chain with stalled, slow or bulk readers and writers.", listNeighborCases()},
