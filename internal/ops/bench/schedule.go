@@ -62,6 +62,13 @@ func (l *Load) runClosedLoop(ctx context.Context, c *connection) {
 // whether or not earlier ones have ended. An operation that has to wait for
 // the memory or in-flight limit keeps its scheduled time, so the wait counts.
 func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func() int) {
+	// Each waiting append locks the channel of its context. Independent clients would not share one. See journal/client-overload.md.
+	contexts := make([]context.Context, len(l.connections))
+	for index := range contexts {
+		var cancel context.CancelFunc
+		contexts[index], cancel = context.WithCancel(ctx)
+		defer cancel()
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	queue := make(chan operation)
@@ -76,7 +83,7 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 	outstanding := semaphore.NewWeighted(capacity)
 	runWorker := func(next operation) {
 		for isOpen := true; isOpen; next, isOpen = <-queue {
-			_ = next.connection.runOperation(ctx, next.sizeBytes, next.scheduled) // The meter has the error.
+			_ = next.connection.runOperation(contexts[next.connection.index], next.sizeBytes, next.scheduled) // The meter has the error.
 			outstanding.Release(computeCost(next))
 		}
 	}
