@@ -32,12 +32,26 @@ itself, which left two nodes for 8 to 14 s. **The margin to P5's 15 s is small o
 With 12 of 20 chains down, an append took 3.1 s before, because each walked the dead chains anew. It now takes 6 ms in the mock, and 0.9 s for the first.
 
 The search first probed one chain per 1.5 s. A tester, a model, then let one of 20 chains return, and appends took 28 s to find it, against 1 to 5 s before. At 0.4 s, and with read-only chains counted as refusals,
-the mock takes under 9 s, for about 25 more dials in 20 s. The limit of its test rose from 180 to 200 dials.
-Refreshing the map every 6 s instead of 3 s met the old limit, at 98c35a34. That change of the schedule made a default seed meet [lost-part-1](bugs/lost-part-1.md), and it was reverted.
+the mock takes under 9 s, for about 25 more dials in 20 s. The limit of its test was wrongly raised from 180 to 200 dials, and is 180 again: see [below](#one-search).
 
 That build then ran on new machines, with the same three outages. No append failed, and all 2,664,000 were read back. The backlog cleared within **15.4, 15.9** and 10.5 s, so a few appends probably missed P5.
 The two builds search at nearly the same rate during an outage of 3 s, so the machines are the likelier cause. The chains formed over 12 and 8 s, behind the registry. The independent checker ran beside that load,
 and passed P1 to P5 in 64,929 operations; its slowest probe took 10.3 s. Its first read-back was cut short by the script's timeout, and was repeated.
+
+## One search
+
+The outage first had a search and a way to move of its own. Now `findAlternative` sends the probes and judges the answers in both cases, and an outage only selects the chain that it examines, and when.
+An answer that arrives after the search has advanced returns it to that chain. Two rules still differ during an outage: an answer counts at once, and no avoidance is read or started, since each costs polls.
+
+| Build, cumulative, in the mock | Dials in 20 s | Connections | Finding the only one of 20 chains, s |
+| --- | --- | --- | --- |
+| One search | 182 in the first seed | 6 | Not measured |
+| The map is refreshed every 6 s instead of 3 s while a chain is silent | 171 to 176 | 5 | Up to 8 |
+
+The refresh alone had met the limit at 98c35a34. Its schedule made a default seed meet [lost-part-1](bugs/lost-part-1.md), so it was reverted until that was fixed.
+It costs up to 3 s more to find a chain whose servers were all replaced. [outage-1](bugs/outage-1.md) is unchanged: the dials that were saved only meet the limit. Neither change ran on separate machines.
+
+Walking the whole ranking in each call, with only the probes paced, would need no position. It was not built: 10,000 waiting appends on a machine would examine 333 chains ten times a second.
 
 ## Not built
 

@@ -33,3 +33,17 @@ every chain marked, appends went to the first whatever its state.
 The interval between moves was first reset by 16 timely receipts in a row, which hardly happened on real machines. It is now 3, and the model's figures are unchanged.
 
 The runs on separate machines are in journal/scale.md. Their machines differed from those of the 608 ms run, so they do not isolate this change.
+
+## Whether the moves still gain anything
+
+One run on separate machines had been better without them, and a client's backlog now spreads over the chains by itself. So they were measured on real processes, with 6 chains behind limited links,
+300 clients and 40 s of an open loop. The four variants ran side by side, three times, on 6 cores of a busy machine. No append failed. The scenario is in "Prototype: a scenario with unequal chains, and a switch for the moves for congestion".
+
+| Load | Moves | p90, ms | p99, ms |
+| --- | --- | --- | --- |
+| Links of 8 to 22 Mbit/s, 85% of their total | With | **1,736**, 35, 33 | **3,667**, 146, 149 |
+| | Without | 1,157, 1,189, 1,175 | 1,855, 1,857, 1,853 |
+| Equal links, 75%, prefixes with a Zipf exponent of 1 | With | 90, 32, 33 | 602, 258, 361 |
+| | Without | 1,779, 1,796, 1,809 | 2,044, 2,034, 2,025 |
+
+**They stay.** Without them a busy chain keeps a standing queue of 2 s, since a client's backlog is too small to move. The bold run was not traced. It was the first, while the machine's load average rose to 160.
