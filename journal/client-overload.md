@@ -58,3 +58,17 @@ The first discovery failed after 2 s if every endpoint refused connections, to r
 failure has not stopped, but an instrument that boots before the servers after a power cut lost an append that had 30 s left. Writes now
 wait until their timeout while some endpoint is not listening. Reads, `status` and a server that closes connections, as after a TLS mismatch,
 still fail after 2 s. The cost is that `chainstore append` with a wrong port takes 30 s to say so.
+
+## The shared context came back
+
+Queued writes later began to select on their context again, since polling it woke 100,000 of them too often. With three times a chain's rate offered, the goodput was 43 to 48%, and it was not known which side limited it.
+With the servers on one core it did not fall at all, but the client's CPU per append nearly tripled. A profile showed the lock of the one context that `bench` gave to all its clients.
+An open loop now gives each client its own, as separate instruments have. These are alternating runs of `benchmarks/overload.sh` on a quiet 32-core machine:
+
+| | Closed loop, appends/s | Three times that offered for 3 s | Share |
+| --- | --- | --- | --- |
+| One context | 132,500, 148,000, 141,500 | 48,800, 63,900, 63,100 | 37, 43, 45% |
+| One for each client | 141,600, 147,100, 145,200 | 148,000, 148,000, 148,900 | 105, 101, 103% |
+
+**This corrects the measurement, and makes no server or client faster.** A program that passes one cancelable context to 100,000 waiting appends still has that cost.
+Not built: one waiter per window that selects on a shared context for all. It would not help a process with thousands of clients. Pipelined closed loops reach 215,000/s, of which the goodput is 69%.
