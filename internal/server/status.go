@@ -52,6 +52,9 @@ func (s *Server) Status() protocol.ServerStatus {
 	}
 	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = s.appends.Snapshot()
 	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
+	for index, disk := range status.Disks {
+		status.Disks[index].ScrubAgeSeconds = s.repairer.FindScrubAge(disk.ID)
+	}
 	status.LostEpochs = s.listLostEpochs(view.History)
 	status.UnidentifiedLosses = s.waivers.ListLosses(view.History, snapshot.Chain)
 	for _, seal := range view.History.ProvisionalSeals() {

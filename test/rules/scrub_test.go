@@ -103,6 +103,23 @@ func TestScrubberOfOneDiskDoesNotWaitForAnother(t *testing.T) {
 	}
 }
 
+func TestStatusHasTheScrubAgeOfEachDisk(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.scrubBytesPerSecond = 1 << 20
+		s.restartAll()
+		s.appendOnEachDisk(s.c)
+		unblock := s.c.blockLogReads(diskDirectories[0])
+		s.sleep(70 * time.Second)
+		// The first pass starts after 10 s, and the next one 30 s after its end.
+		for _, disk := range s.c.getStatus().Disks {
+			expectEqual(s, disk.Path+" has a scrub age", disk.ScrubAgeSeconds != nil, true)
+			expectEqual(s, disk.Path+" has a scrub age above 45 s", *disk.ScrubAgeSeconds > 45, disk.Path == diskDirectories[0])
+		}
+		unblock()
+	})
+}
+
 func TestScrubberResumesAfterARestart(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
