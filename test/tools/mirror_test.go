@@ -5,7 +5,10 @@ package tools_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +20,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
@@ -81,6 +85,77 @@ func startBucket(t *testing.T, newCommand func(t *testing.T, directory string, b
 	return "http://" + address, bucket
 }
 
+func listStoreFlags(t *testing.T, endpoint, location, secret string) []string {
+	path := filepath.Join(t.TempDir(), "s3.ini")
+	// This is how an editor on Windows saves the file.
+	content := fmt.Sprintf("\ufeff[default]\r\naws_access_key_id = %s\r\naws_secret_access_key = %s \r\n", accessKeyID, secret)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return []string{"--store", location, "--s3-endpoint", endpoint, "--s3-credentials-file", path}
+}
+
+// setMinIOQuota limits the bucket through MinIO's admin API. A quotaBytes of 0 removes the limit.
+func setMinIOQuota(t *testing.T, endpoint string, quotaBytes int) {
+	t.Helper()
+	body := fmt.Appendf(nil, `{"quota":%d,"quotatype":"hard"}`, quotaBytes)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/minio/admin/v3/set-bucket-quota?bucket="+bucketName, bytes.NewReader(body))
+	testutil.RequireNoError(t, err)
+	request.Header.Set("X-Amz-Content-Sha256", fmt.Sprintf("%x", sha256.Sum256(body)))
+	response, err := http.DefaultClient.Do(signer.SignV4(*request, accessKeyID, secretAccessKey, "", "us-east-1"))
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Fatalf("setting quota_bytes=%d got status %d, expected %d", quotaBytes, response.StatusCode, http.StatusOK)
+	}
+}
+
+func TestMirrorWaitNamesAFullBucketAndRefusedCredentials(t *testing.T) {
+	t.Parallel()
+	endpoint, _ := startBucket(t, newMinIOCommand)
+	location := "s3://" + bucketName + "/site/"
+	cluster := clustertest.StartHTTP(t, localcluster.Config{Chains: 1, RegistryNodes: 1, ArchiveDisks: 1, Secure: true})
+	testutil.RequireNoError(t, cluster.StartMirror(t.Context(), listStoreFlags(t, endpoint, location, secretAccessKey)...))
+	config := cluster.ClientConfig()
+	config.Token, _ = cluster.IssueToken(t, access.RoleAppend, "lab")
+	instrument, err := client.New(config)
+	testutil.RequireNoError(t, err)
+	defer instrument.Close()
+	runMirror := func(tokenFile string, arguments ...string) (string, error) {
+		arguments = slices.Concat([]string{"mirror"}, arguments, cluster.ListClientFlags(tokenFile))
+		output, err := exec.CommandContext(t.Context(), clustertest.BuildExecutable(t), arguments...).CombinedOutput()
+		return string(output), err
+	}
+	requireUnmirrored := func(cause string) {
+		testutil.WaitUntil(t, "mirror wait says "+cause, func() error {
+			output, err := runMirror(cluster.TokenFile(), "wait", "--wait", "2s")
+			if err == nil {
+				t.Fatalf("mirror wait succeeds with %q, expected a failure with %q", output, cause)
+			}
+			if !strings.Contains(output, cause) {
+				return errors.New(output)
+			}
+			return nil
+		})
+	}
+
+	setMinIOQuota(t, endpoint, 100_000)
+	_, err = instrument.Append(t.Context(), "lab/camera", clustertest.GenerateContent(1<<20))
+	testutil.RequireNoError(t, err)
+	requireUnmirrored("is full")
+
+	cluster.KillMirror()
+	setMinIOQuota(t, endpoint, 0)
+	withWrongSecret := append([]string{"run", "--key-file", cluster.MirrorKeyFile()}, listStoreFlags(t, endpoint, location, "another-secret")...)
+	if output, err := runMirror(cluster.MirrorTokenFile(), withWrongSecret...); err == nil || !strings.Contains(output, "refuses the credentials") {
+		t.Errorf("mirror run with a wrong secret: %v: %s; expected that the store refuses the credentials", err, output)
+	}
+	requireUnmirrored("refuses the credentials")
+
+	testutil.RequireNoError(t, cluster.StartMirror(t.Context(), listStoreFlags(t, endpoint, location, secretAccessKey)...))
+	if output, err := runMirror(cluster.TokenFile(), "wait", "--wait", "2m"); err != nil {
+		t.Errorf("mirror wait with a working bucket: %v: %s", err, output)
+	}
+}
+
 func TestMirrorInMinIO(t *testing.T)     { testMirrorInBucket(t, newMinIOCommand) }
 func TestMirrorInSeaweedFS(t *testing.T) { testMirrorInBucket(t, newSeaweedCommand) }
 
@@ -93,22 +168,15 @@ func testMirrorInBucket(t *testing.T, newCommand func(*testing.T, string, int) *
 	testutil.RequireNoError(t, err)
 	storetest.CheckConformance(t, store)
 
-	listFlags := func(location, secret string) []string {
-		path := filepath.Join(t.TempDir(), "s3.ini")
-		// This is how an editor on Windows saves the file.
-		content := fmt.Sprintf("\ufeff[default]\r\naws_access_key_id = %s\r\naws_secret_access_key = %s \r\n", accessKeyID, secret)
-		testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-		return []string{"--store", location, "--s3-endpoint", endpoint, "--s3-credentials-file", path}
-	}
 	location := "s3://" + bucketName + "/site/"
 	cluster := clustertest.StartHTTP(t, localcluster.Config{Chains: 1, RegistryNodes: 1, ArchiveDisks: 1, Secure: true, ServerArguments: []string{"--pack-size", "20MiB"}})
-	if err := cluster.StartMirror(t.Context(), listFlags(location, "another-secret")...); err == nil || !strings.Contains(err.Error(), "refuses the credentials") {
+	if err := cluster.StartMirror(t.Context(), listStoreFlags(t, endpoint, location, "another-secret")...); err == nil || !strings.Contains(err.Error(), "refuses the credentials") {
 		t.Errorf("with a wrong secret: error = %v, expected that the store refuses the credentials", err)
 	}
-	if err := cluster.StartMirror(t.Context(), listFlags("s3://missing", secretAccessKey)...); err == nil || !strings.Contains(err.Error(), `bucket "missing" does not exist`) {
+	if err := cluster.StartMirror(t.Context(), listStoreFlags(t, endpoint, "s3://missing", secretAccessKey)...); err == nil || !strings.Contains(err.Error(), `bucket "missing" does not exist`) {
 		t.Errorf("without the bucket: error = %v, expected that it does not exist", err)
 	}
-	flags := listFlags(location, secretAccessKey)
+	flags := listStoreFlags(t, endpoint, location, secretAccessKey)
 	testutil.RequireNoError(t, cluster.StartMirror(t.Context(), flags...))
 
 	withAdminToken := slices.Concat([]string{"mirror", "run", "--key-file", cluster.MirrorKeyFile()}, flags, cluster.ListClientFlags(cluster.TokenFile()))
