@@ -8,8 +8,9 @@
 #   SKIP_WAITS=1 waits only at the end, so that those commands do not disturb the appends.
 #   KILL_TAIL=1 kills the third server after half of the load.
 #   ROUND_TRIP_MS delays the agent's packets. It needs root, nft and /dev/net/tun, and runs in a new network namespace.
+#   MTU (1500) applies there. With the loopback's 65536, a new connection takes seconds to reach its rate.
 if [[ -n ${ROUND_TRIP_MS:-} && -z ${IS_IN_NAMESPACE:-} ]]; then
-  IS_IN_NAMESPACE=1 exec unshare --net sh -c 'ip link set lo up && exec "$@"' sh "$0" "$@"
+  IS_IN_NAMESPACE=1 exec unshare --net sh -c 'ip link set lo mtu "${MTU:-1500}" up && exec "$@"' sh "$0" "$@"
 fi
 library_directory=$(realpath "$(dirname "$0")/../test/knownbugs/lib")
 source "$(dirname "$0")/mirror-common.sh"
