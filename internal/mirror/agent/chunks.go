@@ -28,7 +28,7 @@ const (
 // chunkFetch is a range to fetch for one chunk.
 type chunkFetch struct {
 	protocol.FetchRequest
-	// gapBytes is the length of the gap that starts with the range.
+	// gapBytes is the length that the gap had before its first chunk was fetched.
 	gapBytes uint64
 }
 
@@ -40,6 +40,8 @@ func (s *session) runChunkUploads(c *chain) {
 	var prepared *position
 	var deferralEnd time.Time
 	var deferral time.Duration
+	// gapBytes is the longest gap of the prepared position. Pacing each chunk by the rest of its gap would take pacingDuration several times.
+	var gapBytes uint64
 	for s.checkUploadable() == nil {
 		var released *position
 		var isPaused bool
@@ -47,6 +49,7 @@ func (s *session) runChunkUploads(c *chain) {
 			released, isPaused = c.released, s.Runtime.Now().Before(c.retryTime) && c.retryTime.Sub(s.Runtime.Now()) <= maxRetryDelay
 		})
 		if released != prepared && !isPaused {
+			gapBytes = 0
 			err := s.prepareChain(c)
 			s.setProblem(&c.problems, activityMetadata, err)
 			if prepared = released; err != nil {
@@ -67,7 +70,8 @@ func (s *session) runChunkUploads(c *chain) {
 			c.wakeUp.Wait(s.tasks.Context(), roundInterval)
 			continue
 		}
-		s.startChunkUpload(c, log, missing)
+		gapBytes = max(gapBytes, missing.Length())
+		s.startChunkUpload(c, log, missing, gapBytes)
 	}
 }
 
@@ -116,7 +120,7 @@ func (s *session) selectChunk(c *chain) (*logState, rangeset.Range) {
 }
 
 // startChunkUpload fetches the first batches of missing, and starts their upload.
-func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Range) {
+func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Range, gapBytes uint64) {
 	requested := rangeset.Range{Start: missing.Start, End: min(missing.End, missing.Start+layout.MaxChunkBytes)}
 	// One copy of the chunk is in memory throughout. Beside it are first another copy, and then the store's buffers.
 	uploadMemory := requested.Length() + objectstore.EstimatePutMemory(requested.Length())
@@ -126,7 +130,7 @@ func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Ran
 	var isArchived bool
 	failed := missing
 	err := tryEach(s.listSources(c), func(address string) (err error) {
-		batches, err = s.fetchChunk(address, log, requested, missing.Length())
+		batches, err = s.fetchChunk(address, log, requested, gapBytes)
 		if damaged, isDamaged := errors.AsType[*damagedBatchError](err); isDamaged {
 			failed = damaged.batch
 		}
