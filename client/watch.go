@@ -115,7 +115,7 @@ func (r *outageReporter) reportIfDue(c *Client, err error) {
 	}
 }
 
-// repeat calls operation until it succeeds, is refused for good, or ctx ends.
+// repeat calls operation until it succeeds, is refused permanently, or ctx ends.
 func (r *outageReporter) repeat(ctx context.Context, c *Client, operation func() error) error {
 	for {
 		err := operation()

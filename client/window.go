@@ -89,8 +89,8 @@ func newLargeWindow() sendWindow {
 	return sendWindow{minBytes: minLargeWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxGrowth: maxLargeWindowGrowth}}
 }
 
-// hasRoom reports whether a write may start. It may overshoot the window.
-func (w *sendWindow) hasRoom() bool {
+// hasCapacity reports whether a write may start. It may overshoot the window.
+func (w *sendWindow) hasCapacity() bool {
 	return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes+w.computeAgeBytes()
 }
 
@@ -116,7 +116,7 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 		isCallersFirst = w.addSlotCount(slot.tag, 1) == 1
 	}
 	switch {
-	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasRoom()):
+	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasCapacity()):
 		w.inFlightBytes += slot.sizeBytes
 	case slot.waiter == nil:
 		w.addWaiter(slot, o)
@@ -192,7 +192,7 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 // grantWaiters reserves no bytes for a write that will fail for its deadline. Under an overload
 // most do, and the window would stay unused until each of them has woken in turn.
 func (w *sendWindow) grantWaiters() {
-	for len(w.waiters) > 0 && w.hasRoom() {
+	for len(w.waiters) > 0 && w.hasCapacity() {
 		granted := w.waiters[0]
 		heap.Pop(&w.waiters)
 		if granted.operation.isTooLateToSend(w.lastAdvance, w.meanLatency) {

@@ -13,6 +13,7 @@ import (
 
 // confirmFlag is for a program that runs the command as its child, and must not skip what it leaves in the pipe.
 type confirmFlag struct {
+	// Confirm keeps unread output out of the position. It is off, because the consumer must then write to stdin. See journal/python.md.
 	Confirm bool `help:"End when stdin does. --position-file then records only as many bytes of stdout as the last line of stdin states."`
 }
 

@@ -196,7 +196,9 @@ type mirrorReadCommand struct {
 	Offset     uint64 `arg:"" help:"Offset of the first byte."`
 	Length     uint64 `arg:"" help:"Number of bytes. The range may span blobs."`
 	Generation uint32 `placeholder:"N" help:"Read only this generation (default: all, unless they disagree)."`
-	BeyondSeal bool   `help:"Also return bytes beyond the final seal of their log, which the cluster has given up with --waive-proof."`
+	// BeyondSeal reaches bytes that only the mirror has. It is off, because the cluster has given them up and does not return them.
+	// Turn it on to recover data after a waiver. See journal/mirror.md.
+	BeyondSeal bool `help:"Also return bytes beyond the final seal of their log, which the cluster has given up with --waive-proof."`
 	storeFlags
 }
 

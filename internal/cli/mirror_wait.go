@@ -40,6 +40,8 @@ func (c *mirrorWaitCommand) Run(env *environment) error {
 }
 
 type incompleteMirrorFlag struct {
+	// AllowIncompleteMirror lets waits succeed again after such a loss. It is off, because success tells a user to delete the source.
+	// Turn it on once those blobs are saved elsewhere or given up. See journal/bugs/mirror-1.md.
 	AllowIncompleteMirror bool `help:"Succeed although the mirror may lack readable blobs of a range that was declared lost."`
 }
 

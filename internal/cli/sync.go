@@ -99,8 +99,10 @@ type syncCommand struct {
 	Marker    *string        `placeholder:"FILE_NAME" help:"The file that ends a run, relative to DIRECTORY; * ? [a-z] are wildcards. No name is stored before it exists, and it is stored last."`
 	Settle    *time.Duration `placeholder:"DURATION" help:"How long a file must be closed and unchanged (default: 30s, with --marker 10s)."`
 	Temporary []string       `sep:"none" placeholder:"PATTERN" help:"Files that wait for a rename or the marker (replaces the default; empty for none)."`
-	Merge     bool           `help:"Accept a NAME that has objects of put or an earlier release, or that lies in another run."`
-	DryRun    bool           `short:"n" help:"List what is left to store, and store nothing."`
+	// Merge lets a run use a NAME that has no list of its own. It is off, because the files of two runs could then share NAME permanently.
+	// Turn it on to continue what put or an earlier release has stored. See journal/run-identity.md.
+	Merge  bool `help:"Accept a NAME that has objects of put or an earlier release, or that lies in another run."`
+	DryRun bool `short:"n" help:"List what is left to store, and store nothing."`
 	runsFlags
 	uploadFlags
 	clientFlags

@@ -8,6 +8,8 @@ import (
 )
 
 type incompleteFlag struct {
+	// AllowIncomplete gives access to the blobs that remain. It is off, because the output may then silently lack some.
+	// Turn it on once the user has accepted that loss. See journal/waivers.md.
 	AllowIncomplete bool `help:"Go on although blobs were lost together with their names, and an operator has waived that."`
 }
 

@@ -98,15 +98,15 @@ func (w *Writer) reserveSpoolSpace(sizeBytes int) error {
 		return nil
 	}
 	requiredBytes := measureSpoolBytes(uint64(sizeBytes))
-	hasRoom := func() bool { return s.usedBytes+requiredBytes <= config.LimitBytes }
+	hasCapacity := func() bool { return s.usedBytes+requiredBytes <= config.LimitBytes }
 	s.hasWarned = s.hasWarned && s.usedBytes > config.LimitBytes/2
-	if !hasRoom() && !s.hasWarned {
+	if !hasCapacity() && !s.hasWarned {
 		s.hasWarned = true
 		w.runUnlocked(func() {
 			w.config.Warn(protocol.Errorf(protocol.NoSpace, "the spool %q has reached its limit of %d bytes, so frames wait for acknowledgments", config.Path, config.LimitBytes))
 		})
 	}
-	err := w.waitUntil(hasRoom)
+	err := w.waitUntil(hasCapacity)
 	s.usedBytes += requiredBytes
 	return err
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A chain gives its slots away below lowSpaceFraction of free space, but only to chains with
-	// ampleSpaceFraction, since each owner of a slot adds a lookup for good. A full chain takes any with space.
+	// ampleSpaceFraction, since each owner of a slot adds a lookup permanently. A full chain takes any with space.
 	lowSpaceFraction   = 0.02
 	ampleSpaceFraction = 0.05
 	// A recipient has at least 1/maxSpaceRatio of the free bytes of the emptiest one.

@@ -71,15 +71,15 @@ func (d *Disk) HasFastAllocatedWrites() bool {
 
 // Register must precede Create. It reports whether the disk has room for p, of which sizeBytes exist.
 // The caller ends with MarkReady or Discard.
-func (p Spare) Register(sizeBytes uint64) (hasRoom bool) {
+func (p Spare) Register(sizeBytes uint64) (hasCapacity bool) {
 	d := p.Disk
 	d.set.withMutex(func() {
-		hasRoom = d.isUsableLogDisk() && d.space.AvailableBytes+sizeBytes >= d.set.computeSpareFloor()+p.CapacityBytes
-		if hasRoom {
+		hasCapacity = d.isUsableLogDisk() && d.space.AvailableBytes+sizeBytes >= d.set.computeSpareFloor()+p.CapacityBytes
+		if hasCapacity {
 			d.spares = append(d.spares, &spareEntry{Spare: p, sizeBytes: sizeBytes})
 		}
 	})
-	return hasRoom
+	return hasCapacity
 }
 
 // Create calls create, which gives a file the name Path.

@@ -232,7 +232,7 @@ func (q *Queue) enqueue(o *operation) (isReady bool, err error) {
 	if err := q.checkAdmission(o, now); err != nil {
 		return false, err
 	}
-	if o.load == nil && q.waiting.count == 0 && q.hasRoomFor(o, now) {
+	if o.load == nil && q.waiting.count == 0 && q.hasCapacityFor(o, now) {
 		q.start(o, now)
 		return true, nil
 	}
@@ -309,7 +309,7 @@ func (q *Queue) wasRecentlyUsed(class Class, now time.Time) bool {
 	return now.Sub(q.endTimes[class]).Abs() < activityTimeout
 }
 
-func (q *Queue) hasRoomFor(o *operation, now time.Time) bool {
+func (q *Queue) hasCapacityFor(o *operation, now time.Time) bool {
 	if q.pauseCount > 0 && q.liveCount > 0 {
 		return false
 	}
@@ -332,7 +332,7 @@ func (q *Queue) dispatch(now time.Time) {
 			q.latestLoad.members = append(q.latestLoad.members, o)
 			continue
 		}
-		if !q.hasRoomFor(o, now) && !q.continuesLatestLoad(o, now) {
+		if !q.hasCapacityFor(o, now) && !q.continuesLatestLoad(o, now) {
 			return
 		}
 		q.waiting.take(o)

@@ -70,7 +70,7 @@ func (s *simulation) runDisasters(stopWorkload func()) error {
 	}
 }
 
-// destroyAtEvent powers off the servers of a disaster for good, and ends the fault phase.
+// destroyAtEvent powers off the servers of a disaster permanently, and ends the fault phase.
 func (s *simulation) destroyAtEvent(events []event) disaster {
 	target := s.waitForEvent(pick(s.Scheduler, events...), 2*time.Second)
 	if target == nil || s.findChain(target) == nil {

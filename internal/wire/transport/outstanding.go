@@ -33,15 +33,15 @@ type outstandingRequests struct {
 
 // add waits for room. It returns false if the connection ends first.
 func (o *outstandingRequests) add(request *Request, isUrgent bool, observe admission.WaitObserver) bool {
-	hasRoom := func() bool { return o.hasRoomLocked(isUrgent) }
+	hasCapacity := func() bool { return o.hasCapacityLocked(isUrgent) }
 	o.mutex.Lock()
-	for !hasRoom() {
+	for !hasCapacity() {
 		o.mutex.Unlock()
 		interval := observe()
 		if request.cancellation.IsCanceled() {
 			return false
 		}
-		o.waitUntil(interval, hasRoom)
+		o.waitUntil(interval, hasCapacity)
 		o.mutex.Lock()
 	}
 	defer o.mutex.Unlock()
@@ -55,18 +55,18 @@ func (o *outstandingRequests) hasOnlyOne() bool {
 	return o.count == 1
 }
 
-// hasRoom reports whether a request that is not urgent may be inserted.
-func (o *outstandingRequests) hasRoom() bool {
+// hasCapacity reports whether a request that is not urgent may be inserted.
+func (o *outstandingRequests) hasCapacity() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.hasRoomLocked(false)
+	return o.hasCapacityLocked(false)
 }
 
-func (o *outstandingRequests) hasRoomLocked(isUrgent bool) bool {
+func (o *outstandingRequests) hasCapacityLocked(isUrgent bool) bool {
 	return o.count < connectionRequestLimit && (o.pendingBytes < o.windowBytes || isUrgent && o.pendingBytes < urgentWindowBytes)
 }
 
-// insert is add for a caller that has checked hasRoom.
+// insert is add for a caller that has checked hasCapacity.
 func (o *outstandingRequests) insert(request *Request) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
