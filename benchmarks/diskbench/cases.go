@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/test/harddisk"
 )
 
@@ -432,7 +433,7 @@ func (t *testbed) rebuildDirectories(directories []string) error {
 	var lostBytes int64
 	for _, directory := range directories {
 		sizeBytes, err := sumFileBytes(directory)
-		if err := errors.Join(err, emptyDirectory(directory)); err != nil {
+		if err := errors.Join(err, localcluster.EmptyDirectory(directory)); err != nil {
 			return err
 		}
 		lostBytes += sizeBytes

@@ -176,14 +176,6 @@ func findFullestDirectory(directories []string) (fullest string, err error) {
 	return fullest, err
 }
 
-func emptyDirectory(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-	}
-	return err
-}
-
 // damageLargestFile inverts one byte in the middle of the largest file on the fullest of directories.
 func damageLargestFile(directories []string) error {
 	directory, err := findFullestDirectory(directories)

@@ -1,7 +1,9 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -127,4 +129,13 @@ func (c *Cluster) buildInitialMap() *cluster.Map {
 	clusterMap.Spares = servers[memberCount:]
 	clusterMap.SpareDelaySeconds = uint64(spareDelay.Seconds())
 	return clusterMap
+}
+
+// EmptyDirectory deletes a stopped node's files, and keeps directory itself, which may be a mount point.
+func EmptyDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
 }

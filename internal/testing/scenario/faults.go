@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 )
 
@@ -158,15 +159,7 @@ func holdFault(ctx context.Context, duration time.Duration, inject injectFunc) e
 // EmptyDisks deletes everything in the data directories of a node that is down.
 func (t *Testbed) EmptyDisks(name string) error {
 	t.options.Logger.Info("emptying the disks", "node", name)
-	return forEach(t.findNode(name).DataDirectories, emptyDirectory)
-}
-
-func emptyDirectory(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-	}
-	return err
+	return forEach(t.findNode(name).DataDirectories, localcluster.EmptyDirectory)
 }
 
 // CopyDisks copies the data directories of a node that is down. rollBack

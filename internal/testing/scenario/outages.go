@@ -84,15 +84,22 @@ func listPartitionCases() []Case {
 	return cases
 }
 
-func (o outage) run(ctx context.Context, options Options, report *Report) error {
-	if o.layout.Chains > 1 {
-		o.layout.Chains = cmp.Or(options.Chains, o.layout.Chains)
+// runOnFirstChain is RunTestbed that passes the members of chain 0. options.Chains applies only to a layout with several chains.
+func runOnFirstChain(ctx context.Context, options Options, layout Layout, run func(t *Testbed, members []string) error) error {
+	if layout.Chains > 1 {
+		layout.Chains = cmp.Or(options.Chains, layout.Chains)
 	}
-	return RunTestbed(ctx, options, o.layout, func(t *Testbed) error {
+	return RunTestbed(ctx, options, layout, func(t *Testbed) error {
 		members, _, err := t.ListMembers(ctx, 0)
 		if err != nil {
 			return err
 		}
+		return run(t, members)
+	})
+}
+
+func (o outage) run(ctx context.Context, options Options, report *Report) error {
+	return runOnFirstChain(ctx, options, o.layout, func(t *Testbed, members []string) error {
 		measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error {
 			end := time.Now().Add(cmp.Or(options.Duration, o.defaultDuration))
 			undo, err := o.inject(t, members)

@@ -38,14 +38,7 @@ func listSlowMemberCases() (cases []Case) {
 }
 
 func (s slowMember) run(ctx context.Context, options Options, report *Report) error {
-	if s.layout.Chains > 1 {
-		s.layout.Chains = cmp.Or(options.Chains, s.layout.Chains)
-	}
-	return RunTestbed(ctx, options, s.layout, func(t *Testbed) error {
-		members, _, err := t.ListMembers(ctx, 0)
-		if err != nil {
-			return err
-		}
+	return runOnFirstChain(ctx, options, s.layout, func(t *Testbed, members []string) error {
 		var removalTime time.Duration
 		measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error {
 			start := time.Now()
