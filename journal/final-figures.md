@@ -25,3 +25,20 @@ Each series ran on a new, otherwise idle VM with 32 AMD EPYC cores and 128 GiB, 
 | The receiving disks, % busy | 77 to 85; 36 to 85; 74 to 81 |
 
 In the slow run, one receiving disk was busy for three packs' time and one for a single pack's, so it probably measures an uneven division of only 16 packs.
+
+## Emulated hard disks, at 2a16731e
+
+`diskbench ingest` offered 7,500 mixed appends/s for 45 s, with packs of 1 GiB. `diskbench -scale 0.5 -prefixes 225 -log-size 4608MiB -duration 15s readers` read 8 GiB in packs of 2 GiB.
+No append or read failed or differed, and no epoch changed. In the first run of the readers, the VM's processors waited 101 s in all for their host's.
+
+| | Runs |
+| --- | --- |
+| Appends: p50; p99; longest, ms | 3.9, 3.7, 3.7; 14.7, 12.6, 11.6; 39, 48, 40 |
+| A server's peak memory, MiB | 452; 448; 452 |
+| One reader in Go; one `cat` process per prefix, MB/s | 212, 213, 218; 128, 120, 119 |
+| 16 readers, MB/s | 886; 856; 958 |
+| 256 readers, MB/s | 588; 634; 598 |
+| A server's peak memory with 16; 256 readers, MiB | 576, 611, 516; 765, 789, 788 |
+
+256 readers reach 62 to 74% of the rate of 16, which misses the earlier target of 90%. They took 3.5 to 5.4 s longer for the same data. [The earlier series](hard-disk-results.md#many-readers)
+had twice the data and a difference of 2.4 to 4.6 s, from the listings at the start, so the shares are not comparable. This series was not traced.
