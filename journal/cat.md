@@ -104,10 +104,20 @@ HTTP sends the lines of `cat --json`. Base64 adds a third, but every language re
 
 ## Options that are off by default
 
-This entry has no measurement of any of them alone.
+Each changes what a caller of `Cat` gets, or its speed, so the caller chooses.
 
-| Option | Gain | Why it is off | Used by |
-| --- | --- | --- | --- |
-| `ReuseData` | No allocation for each blob | A slice that the caller retains would change | `cat`, HTTP and `bench` |
-| `SplitFrames` | A frame need not fit into memory | An iteration can end inside a frame | `cat` and HTTP |
-| `LowMemory` | About 16 MiB for each call | It reads nothing ahead, and sorts on disk sooner | HTTP |
+| Option | Gain | Why it is off | Turn it on | Used by |
+| --- | --- | --- | --- | --- |
+| `ReuseData` | No allocation for each blob | A slice that the caller retains would change | For large frames that are used at once | `cat`, HTTP and `bench` |
+| `SplitFrames` | A frame need not fit into memory | An iteration can end inside a frame | If a frame may exceed the memory | `cat` and HTTP |
+| `LowMemory` | About 16 MiB of live data for each call | It reads nothing ahead, and sorts on disk sooner | For many concurrent calls | HTTP |
+
+Each option alone, in three alternating runs of a Go program that discards 1 GiB. It shared 5 cores of a busy machine with one chain on tmpfs, without TLS.
+
+| Frames | Option | MB/s | The program's CPU, ms | Its peak memory, MiB |
+| --- | --- | --- | --- | --- |
+| 8 MiB | None | 1,653; 1,673; 1,867 | 851, 898, 782 | 89, 90, 101 |
+| 8 MiB | `ReuseData` | 2,190; 2,018; 2,297 | 514, 570, 543 | 74, 82, 81 |
+| 8 MiB | `LowMemory` | 848; 913; 844 | 1,072; 942; 1,014 | 39, 47, 45 |
+| 512 MiB | None | 435; 298; 323 | 3,779; 6,418; 5,517 | 1,510; 1,514; 1,502 |
+| 512 MiB | `SplitFrames` | 1,379; 1,314; 1,254 | 921, 883, 961 | 86, 65, 83 |
