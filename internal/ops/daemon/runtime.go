@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -21,7 +22,9 @@ const maxProcessorCount = 8
 
 // configureRuntime applies each default that the environment does not override.
 func configureRuntime(limits resources.Limits) {
-	if os.Getenv("GOMAXPROCS") == "" {
+	if count := xs.Int("PROCS", 0); count > 0 {
+		runtime.GOMAXPROCS(count)
+	} else if os.Getenv("GOMAXPROCS") == "" {
 		go platform.AdjustProcessorCount(min(runtime.GOMAXPROCS(0), maxProcessorCount))
 	}
 	configureCollector(limits)

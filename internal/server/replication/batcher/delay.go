@@ -1,6 +1,9 @@
 package batcher
 
-import "time"
+import (
+	"github.com/rivenmoor/chainstore/internal/base/xs"
+	"time"
+)
 
 // These delays follow the measured commit latency of small batches, which is a sync and the
 // chain's round trip. See journal/batching.md.
@@ -31,8 +34,10 @@ func (b *Batcher) isCommittingOnTime() bool {
 }
 
 func (b *Batcher) computeBatchShare() int {
-	return max(minShareWrites, b.uncommittedWriteCount/shareDivisor)
+	return max(xMin, b.uncommittedWriteCount/xDivisor)
 }
+
+var xMin, xDivisor = xs.Int("MIN", minShareWrites), xs.Int("DIV", shareDivisor)
 
 func (b *Batcher) hasBatchShare(queue *writeQueue) bool {
 	return queue.countWrites() >= b.computeBatchShare()

@@ -1,6 +1,7 @@
 package batcher
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -10,8 +11,9 @@ import (
 const (
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
-	receiptsPerTask    = 12
 )
+
+var receiptsPerTask = xs.Int("RECEIPTS", 12)
 
 // Receipts are the batches whose commit is recorded, and whose writes are not completed yet.
 type Receipts []pendingBatch

@@ -4,6 +4,7 @@ package link
 // So a member sends all but its smallest batches over several lanes. See journal/lanes.md and journal/striped-links.md.
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"math"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 	longLinkDivisor = 8
 	noLaneDivisor   = 32
 )
+
+var xImmediate = xs.Int("IMM", 0) > 0
 
 // Lanes are the lane streams that belong to one stream to the successor.
 type Lanes struct {
@@ -102,7 +105,7 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 		lane := l.selectLane()
 		lane.queuedBytes.Add(int64(pieceBytes))
 		lane.Send(transport.Frame{
-			Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
+			IsImmediate: xImmediate, Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
 			Sent: func() {
 				lane.queuedBytes.Add(-int64(pieceBytes))
 				l.meter.Add(pieceBytes)
