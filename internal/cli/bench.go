@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"io"
 	"os"
 	"os/exec"
@@ -114,7 +113,7 @@ func (c *benchCommand) runLoad(env *environment, config bench.Config) error {
 		defer debug.SetGCPercent(debug.SetGCPercent(200))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), xs.Int("BENCH_PROCS", maxBenchProcessorCount))))
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxBenchProcessorCount)))
 	}
 	load, err := bench.Start(env.ctx, config)
 	if err != nil {

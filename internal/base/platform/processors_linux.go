@@ -1,7 +1,6 @@
 package platform
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"math"
 	"runtime"
 	"sync"
@@ -51,7 +50,7 @@ func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	s.peakCores = max(s.peakCores, cores)
 	s.peakAge += interval
 	switch isShort := cores+minSpareCores*max(cores, 1) > float64(s.count); {
-	case s.count >= s.maxCount && cores > float64(xs.Int("UTIL", 60)*s.count)/100:
+	case s.count >= s.maxCount && cores > maxUtilization*float64(s.count):
 		s.setCount(max(s.maxCount, s.overloadCount))
 	case isShort || cores < idleCores:
 		s.setCount(s.maxCount)

@@ -1,7 +1,6 @@
 package platform
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"io"
 	"net"
 	"os"
@@ -41,11 +40,6 @@ type tcpConn struct {
 func newTCPConn(conn net.Conn) *tcpConn {
 	raw, _ := conn.(*net.TCPConn).SyscallConn() // Fails only for a nil connection.
 	c := &tcpConn{Conn: conn, raw: raw}
-	if xs.Int("RENO", 0) > 0 {
-		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		})
-	}
 	c.readCallback = c.readOnce
 	c.writeCallback = c.writeUntilBlocked
 	c.tryWriteCallback = func(descriptor uintptr) bool {

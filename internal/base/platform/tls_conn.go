@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"math/bits"
 	"net"
 	"slices"
@@ -133,8 +132,6 @@ type recordConn struct {
 	// handshakeSlot belongs to the task that runs the handshake.
 	handshakeSlot handshakeSlot
 	reader        recordReader
-	ahead         *bufio.Reader
-	readBytes     int
 
 	// mutex is needed because the reading task writes alerts and key updates.
 	mutex sync.Mutex
@@ -145,17 +142,8 @@ type recordConn struct {
 }
 
 func (c *recordConn) Read(destination []byte) (int, error) {
-	if c.ahead != nil {
-		return c.ahead.Read(destination)
-	}
-	count, err := c.reader.read(c.tcpConn, destination)
-	if c.readBytes += count; xAhead > 0 && c.readBytes > 64<<20 && len(c.reader.lookahead) == 0 {
-		c.ahead = bufio.NewReaderSize(c.tcpConn, xAhead<<10)
-	}
-	return count, err
+	return c.reader.read(c.tcpConn, destination)
 }
-
-var xAhead = xs.Int("AHEAD", 0)
 
 func (c *recordConn) expectBytes(sizeBytes int) {
 	c.mutex.Lock()

@@ -93,15 +93,6 @@ func (item *Item) EstimateBytes() int {
 
 // Build encodes items. The batch is valid until the caller releases storage.
 func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
-	b, storage = Layout(header, items)
-	for index := range items {
-		copy(b.Payload(&b.Entries[index]), items[index].Payload)
-	}
-	return b, storage
-}
-
-// Layout is Build without the copies of the payloads.
-func Layout(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	estimatedBytes := HeaderBytes
 	payloadBytes := 0
 	for index := range items {
@@ -122,7 +113,7 @@ func Layout(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	for index := range items {
 		item := &items[index]
 		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, len(data))
-		data = data[:len(data)+len(item.Payload)]
+		data = append(data, item.Payload...)
 	}
 	clear(b.Bytes[len(data):])
 	return b, storage

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"log/slog"
 	"net"
 	"slices"
@@ -191,7 +190,7 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 	serverConfig := server.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
 		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond, Audit: config.auditLog, CountsUsage: true, SavesRates: true,
-		UsesEventLoops: config.UsesEventLoops || xs.Int("LOOPS", 0) > 0,
+		UsesEventLoops: config.UsesEventLoops,
 	}
 	if config.Credentials != nil {
 		serverConfig.Authenticate = config.Credentials.Authenticate

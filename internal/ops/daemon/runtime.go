@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -22,9 +21,7 @@ const maxProcessorCount = 8
 
 // configureRuntime applies each default that the environment does not override.
 func configureRuntime(limits resources.Limits) {
-	if count := xs.Int("PROCS", 0); count > 0 {
-		runtime.GOMAXPROCS(count)
-	} else if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" {
 		go platform.AdjustProcessorCount(min(runtime.GOMAXPROCS(0), maxProcessorCount))
 	}
 	configureCollector(limits)

@@ -5,7 +5,6 @@ package head
 import (
 	"cmp"
 	"errors"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -263,9 +262,6 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 		receipt := newReceipt(w.view, entry, w.missingCopyCount)
 		w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.queued.ArrivalTime))
 		var storage [256]byte
-		if w.Record.Request.Sequence%16 == 0 {
-			xs.Since(6, w.queued.ArrivalTime.UnixNano())
-		}
 		w.Request.Reply(receipt.Append(storage[:0]), nil)
 	}
 }

@@ -7,7 +7,6 @@ package replication
 
 import (
 	"cmp"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -223,7 +222,6 @@ func (r *Replica) releaseCommitted() batcher.Receipts {
 	count := 0
 	for ; count < len(r.window) && r.window[count].Offset < r.state.Watermark(); count++ {
 		r.window[count].storage.Release()
-		xs.Since(5, r.window[count].UnixNanos)
 		if r.observer != nil {
 			r.observer(r.window[count].Entries, r.window[count].Range().End)
 		}
@@ -249,7 +247,6 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 		r.timing.PendingSince = now
 	}
 	accepted.Storage = storage
-	xs.Since(2, accepted.UnixNanos)
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
 	// Go runs the task that was woken last on this thread, and the others once a sleeping thread has woken.
 	// The successors have further to go than the writer.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -116,11 +115,6 @@ func (r *Replica) writeMark(mark uint64) error {
 func (r *Replica) writeGroup(batches []*batch.Batch) error {
 	start := r.Runtime.Now()
 	err := r.WriteBatches(batches)
-	xs.Since(11, start.UnixNano())
-	for _, b := range batches {
-		xs.Add(3, (start.UnixNano()-b.UnixNanos)/1000)
-		xs.Since(4, b.UnixNanos)
-	}
 	duration := r.Runtime.Now().Sub(start).Abs()
 	end := batches[len(batches)-1].Range().End
 	r.updateState(func() {

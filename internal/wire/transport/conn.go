@@ -14,7 +14,6 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"net"
 	"slices"
 	"sync"
@@ -42,8 +41,6 @@ const (
 	defaultWriteBytes = 128 << 10
 	bulkWriteBytes    = 2 << 20
 )
-
-var xImmediateBytes = immediateBytes << (2 * xs.Int("IMM", 0))
 
 // Header is the fixed part of a frame.
 type Header struct {
@@ -252,7 +249,7 @@ func (c *Conn) Send(frame Frame) {
 func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
 	writtenBytes := 0
 	needsFlush := false
-	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= xImmediateBytes {
+	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= immediateBytes {
 		c.clearWriteDeadline()
 		c.flushBuffers = frame.appendUnwritten(c.flushBuffers[:0])
 		writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)

@@ -111,7 +111,7 @@ type Batcher struct {
 func New(config Config) *Batcher {
 	b := &Batcher{config: config, builderSignal: config.Runtime.NewSignal()}
 	b.commitRate.TargetDelay = largeWindowDelay
-	b.smallWrites.backlog.creditBytes = int64(targetBatchBytes)
+	b.smallWrites.backlog.creditBytes = targetBatchBytes
 	b.smallWrites.backlog.hasAgeShare = true
 	b.largeWrites.backlog.creditBytes = record.MaxBlobBytes
 	return b

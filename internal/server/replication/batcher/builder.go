@@ -2,7 +2,6 @@ package batcher
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -15,6 +14,7 @@ const (
 	// windowBytes bounds the uncommitted log, and with it the copy that a seal needs.
 	windowBytes = 32 << 20
 	// targetBatchBytes ends a batch. A batch that large is built at once.
+	targetBatchBytes = 256 << 10
 	// pipelineDepth is the number of uncommitted batches of small writes above which those
 	// accumulate until a batch is full or due.
 	pipelineDepth = 3
@@ -39,8 +39,6 @@ const (
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
 )
-
-var targetBatchBytes = xs.Int("BATCH", 256) << 10
 
 // isReady reports whether queue should become a batch now, if the chain is not stalled.
 // isDue means that the delay of computeBatchDelay is over, or that a batch is needed anyway.
@@ -85,11 +83,10 @@ func (b *Batcher) fitsLargeBatchInGroup() bool {
 // builder is the state of the head's only task that extends the log.
 type builder struct {
 	*Batcher
-	log      cluster.EpochID
-	files    *fileTable
-	items    []batch.Item
-	offset   uint64
-	previous chan struct{}
+	log    cluster.EpochID
+	files  *fileTable
+	items  []batch.Item
+	offset uint64
 	// loggedWatermark is the highest watermark in a batch header.
 	loggedWatermark                   uint64
 	lastSmallBatchTime, lastSweepTime time.Time
@@ -124,7 +121,6 @@ func (b *builder) run() {
 		if len(step.large) > 0 {
 			b.buildBatch(step.large, &b.largeWrites)
 		}
-		xs.Since(9, now.UnixNano())
 		switch {
 		case len(step.small)+len(step.large)+len(step.canceled) > 0:
 		case step.isCommitRecordDue:
@@ -224,24 +220,13 @@ func (b *builder) takeBatches(now time.Time, step *builderStep) {
 // buildBatch logs writes as one batch. Empty batches precede it if one of its blocks would otherwise imitate a header.
 func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 	b.items = b.items[:0]
-	if len(writes) > 0 {
-		xs.Since(0, writes[len(writes)/2].ArrivalTime.UnixNano())
-		xs.Add(7, int64(len(writes)))
-	}
-	defer xs.Since(1, time.Now().UnixNano())
 	for index := range writes {
 		if err := b.files.assignOffset(&writes[index].Record); err != nil {
 			b.config.OnFailure(err)
 		}
 		b.items = append(b.items, writes[index].Item)
 	}
-	if xParallel > 0 {
-		b.buildInParallel(writes, queue)
-		return
-	}
-	copyStart := time.Now()
 	built, storage := batch.Build(b.newHeader(), b.items)
-	xs.Since(10, copyStart.UnixNano())
 	if safeOffset := built.FindSafeOffset(); safeOffset != b.offset {
 		storage.Release()
 		for b.offset < safeOffset {
@@ -256,36 +241,6 @@ func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 		writes[index].Waiter.ReleasePayload()
 	}
 	b.logBatch(pendingBatch{Batch: built, writes: writes, queue: queue}, storage)
-}
-
-var xParallel = xs.Int("PARALLEL", 0)
-
-// buildInParallel ignores imitations and seals.
-func (b *builder) buildInParallel(writes []*Write, queue *writeQueue) {
-	built, storage := batch.Layout(b.newHeader(), b.items)
-	clear(b.items)
-	pending := pendingBatch{Batch: built, writes: writes, queue: queue, acceptedAt: time.Now()}
-	b.offset, b.loggedWatermark = pending.Range().End, pending.Watermark
-	b.addToWindow(pending)
-	previous, done := b.previous, make(chan struct{})
-	b.previous = done
-	go func() {
-		start := time.Now()
-		for index, write := range writes {
-			copy(built.Payload(&built.Entries[index]), write.Payload)
-		}
-		built.FindSafeOffset()
-		xs.Since(10, start.UnixNano())
-		for _, write := range writes {
-			write.Payload = nil
-			write.Waiter.ReleasePayload()
-		}
-		if previous != nil {
-			<-previous
-		}
-		b.config.Log.AppendBatch(built, storage, pending.acceptedAt)
-		close(done)
-	}()
 }
 
 func (b *builder) newHeader() batch.Header {

@@ -1,9 +1,6 @@
 package batcher
 
-import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
-	"time"
-)
+import "time"
 
 // These delays follow the measured commit latency of small batches, which is a sync and the
 // chain's round trip. See journal/batching.md.
@@ -34,10 +31,8 @@ func (b *Batcher) isCommittingOnTime() bool {
 }
 
 func (b *Batcher) computeBatchShare() int {
-	return max(xMin, b.uncommittedWriteCount/xDivisor)
+	return max(minShareWrites, b.uncommittedWriteCount/shareDivisor)
 }
-
-var xMin, xDivisor = xs.Int("MIN", minShareWrites), xs.Int("DIV", shareDivisor)
 
 func (b *Batcher) hasBatchShare(queue *writeQueue) bool {
 	return queue.countWrites() >= b.computeBatchShare()

@@ -1,7 +1,6 @@
 package batcher
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -11,9 +10,8 @@ import (
 const (
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
+	receiptsPerTask    = 12
 )
-
-var receiptsPerTask = xs.Int("RECEIPTS", 12)
 
 // Receipts are the batches whose commit is recorded, and whose writes are not completed yet.
 type Receipts []pendingBatch

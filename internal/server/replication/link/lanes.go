@@ -4,7 +4,6 @@ package link
 // So a member sends all but its smallest batches over several lanes. See journal/lanes.md and journal/striped-links.md.
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/xs"
 	"math"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,6 @@ const (
 	longLinkDivisor = 8
 	noLaneDivisor   = 32
 )
-
-var xImmediate = xs.Int("IMM", 0) > 0
 
 // Lanes are the lane streams that belong to one stream to the successor.
 type Lanes struct {
@@ -105,7 +102,7 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 		lane := l.selectLane()
 		lane.queuedBytes.Add(int64(pieceBytes))
 		lane.Send(transport.Frame{
-			IsImmediate: xImmediate, Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
+			Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
 			Sent: func() {
 				lane.queuedBytes.Add(-int64(pieceBytes))
 				l.meter.Add(pieceBytes)
