@@ -93,6 +93,16 @@ func (item *Item) EstimateBytes() int {
 
 // Build encodes items. The batch is valid until the caller releases storage.
 func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
+	b, storage = Prepare(header, items)
+	for index := range items {
+		b.CopyPayload(index, items[index].Payload)
+	}
+	return b, storage
+}
+
+// Prepare is Build, except that the batch is valid only after CopyPayload for each item.
+// The first HeaderBytes of every aligned block are already final, so FindSafeOffset is too.
+func Prepare(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	estimatedBytes := HeaderBytes
 	payloadBytes := 0
 	for index := range items {
@@ -110,13 +120,31 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	}
 	b = &Batch{Header: header, Entries: make([]record.Entry, len(items)), Bytes: storage.Bytes, metadataBytes: len(data)}
 	encodeHeader(data, header, len(b.Bytes), len(items))
+	payloadStart := len(data)
 	for index := range items {
 		item := &items[index]
-		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, len(data))
-		data = append(data, item.Payload...)
+		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, payloadStart)
+		b.copyBlockPrefixes(payloadStart, item.Payload)
+		payloadStart += len(item.Payload)
 	}
-	clear(b.Bytes[len(data):])
+	clear(b.Bytes[payloadStart:])
 	return b, storage
+}
+
+// copyBlockPrefixes copies those bytes of the payload at payloadStart that are among the first HeaderBytes of an aligned block.
+func (b *Batch) copyBlockPrefixes(payloadStart int, payload []byte) {
+	payloadEnd := payloadStart + len(payload)
+	for blockStart := payloadStart / Alignment * Alignment; blockStart < payloadEnd; blockStart += Alignment {
+		start, end := max(blockStart, payloadStart), min(blockStart+HeaderBytes, payloadEnd)
+		if start < end {
+			copy(b.Bytes[start:end], payload[start-payloadStart:])
+		}
+	}
+}
+
+// CopyPayload stores the payload of the item at index of Prepare.
+func (b *Batch) CopyPayload(index int, payload []byte) {
+	copy(b.Bytes[b.Entries[index].Location.Position-b.Offset:], payload)
 }
 
 func alignLength(length int) int { return (length + Alignment - 1) / Alignment * Alignment }

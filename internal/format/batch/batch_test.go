@@ -181,3 +181,30 @@ func FuzzMerge(f *testing.F) {
 		}
 	})
 }
+
+func TestPrepareCompletesThePrefixOfEveryBlock(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		items := []Item{reservation}
+		for range random.IntN(200) {
+			items = append(items, newItem(1+random.IntN(1<<random.IntN(15))))
+		}
+		expected := encodeItems(items...)
+		_, err := decodeSample(expected)
+		if err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
+		// Prepare may get the same buffer, whose old content must not be the expected one.
+		previous, previousStorage := Build(sampleHeader, items)
+		clear(previous.Bytes)
+		previousStorage.Release()
+
+		prepared, storage := Prepare(sampleHeader, items)
+		for start := 0; start < len(expected); start += Alignment {
+			if !bytes.Equal(prepared.Bytes[start:][:HeaderBytes], expected[start:][:HeaderBytes]) {
+				t.Fatalf("seed=%d: the block at offset %d has another prefix than after Build", seed, start)
+			}
+		}
+		storage.Release()
+	}
+}

@@ -38,7 +38,7 @@ func listCandidateOffsets(block []byte, log cluster.EpochID) []uint64 {
 
 // FindSafeOffset returns the lowest aligned log offset, from b.Offset on, at which no block of b after
 // the first is at one of its listCandidateOffsets. A scan or a merge can resume at such a block after a
-// damaged header, so it would take a client's bytes for a batch.
+// damaged header, so it would take a client's bytes for a batch. It reads only the first HeaderBytes of each block.
 //
 // Those blocks do not depend on the offset of b, and each excludes about log2(n) of n consecutive
 // offsets. The result therefore exceeds b.Offset by at most about 17 times the length of b.

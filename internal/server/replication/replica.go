@@ -27,6 +27,8 @@ import (
 const (
 	defaultFileBytes  = 1 << 30
 	defaultPieceBytes = 512 << 10
+	// inlineCopyDivisor divides PieceBytes into the batch whose copy takes about as long as starting a task for it.
+	inlineCopyDivisor = 8
 )
 
 // Sizes are the thresholds that tests lower. Zero selects the default.
@@ -113,6 +115,7 @@ func Start(config Config) *Replica {
 	if r.IsHead() {
 		r.Batcher = batcher.New(batcher.Config{
 			Projection: r.Projection, Runtime: r.Runtime, Log: headLog{r}, FileBytes: r.FileBytes, IngestLimit: r.IngestLimit, OnFailure: r.OnFailure,
+			InlineCopyBytes: r.PieceBytes / inlineCopyDivisor,
 		})
 	}
 	if !r.Projection.IsWritable() {

@@ -34,7 +34,7 @@ type GroupSize struct {
 
 // Log is the head's replica. No method blocks, and only AppendBatch may take a lock.
 type Log interface {
-	// AppendBatch extends the log, unless it is sealed. It takes over storage.
+	// AppendBatch extends the log, unless it is sealed. It takes over storage. Calls do not overlap.
 	AppendBatch(built *batch.Batch, storage *buffer.Buffer, now time.Time)
 	// IsSealed becomes true before Batcher.FailWrites is called.
 	IsSealed() bool
@@ -49,6 +49,8 @@ type Config struct {
 	Log        Log
 	// FileBytes is the size at which a prefix gets a new file.
 	FileBytes uint64
+	// InlineCopyBytes is the largest batch of several writes whose payloads the builder copies itself.
+	InlineCopyBytes int
 	// IngestLimit returns the bytes per second that may be logged, or nil for no limit. It must not block, and may be nil.
 	IngestLimit func() *uint64
 	// OnFailure must seal the log. It is called when the log cannot continue.
@@ -70,7 +72,8 @@ type pendingBatch struct {
 // Batcher is safe for concurrent use.
 //
 // Invariant: every submitted write is completed once. Until then it is in the inbox, in a queue, in
-// window or in unrecorded, unless the builder or a Receipts has just taken it.
+// window or in unrecorded, unless the builder or a Receipts has just taken it, or it is staged after FailWrites.
+// No write of a staged batch is completed, since that would release a payload during its copy.
 type Batcher struct {
 	config        Config
 	builderSignal platform.Signal
@@ -87,6 +90,10 @@ type Batcher struct {
 	window                []pendingBatch
 	uncommittedBytes      uint64
 	uncommittedWriteCount int
+	// staged holds the last batches of window, and keeps them after FailWrites.
+	staged []*stagedBatch
+	// isAppending is true while a task moves batches from staged to the log.
+	isAppending, hasFailedWrites bool
 	// unrecorded holds the committed batches with writes whose commit is not recorded.
 	unrecorded []pendingBatch
 	// committedWritesEnd is the end of the last committed batch with writes.
@@ -117,13 +124,15 @@ func New(config Config) *Batcher {
 	return b
 }
 
-// addToWindow reports whether the log was not sealed, so that Commit or FailWrites will complete the writes of pending.
-func (b *Batcher) addToWindow(pending pendingBatch) bool {
+// addToWindow reports whether the log was not sealed. The caller must then pass staged to copyAndAppend.
+func (b *Batcher) addToWindow(staged *stagedBatch) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.config.Log.IsSealed() {
 		return false
 	}
+	b.staged = append(b.staged, staged)
+	pending := staged.pendingBatch
 	pending.mark = b.commitRate.Start(pending.acceptedAt)
 	if pending.queue == &b.largeWrites {
 		b.largeBatchCount++
@@ -191,10 +200,13 @@ func (b *Batcher) takeRecordedBatches(recordedWatermark uint64) (recorded Receip
 }
 
 // FailWrites completes every pending write with an error, and ends Run. The log must be sealed.
+// It leaves the writes of the staged batches to copyAndAppend.
 func (b *Batcher) FailWrites() {
 	b.mutex.Lock()
 	b.inbox.drain(true, b.queueWrite)
 	queued := slices.Concat(b.smallWrites.takeAll(), b.largeWrites.takeAll())
+	b.hasFailedWrites = true
+	b.window = b.window[:max(len(b.window)-len(b.staged), 0)]
 	var abandoned []*Write
 	for _, pending := range slices.Concat(b.unrecorded, b.window) {
 		abandoned = append(abandoned, pending.writes...)

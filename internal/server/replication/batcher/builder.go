@@ -80,7 +80,7 @@ func (b *Batcher) fitsLargeBatchInGroup() bool {
 	return sizeBytes < extraBytes
 }
 
-// builder is the state of the head's only task that extends the log.
+// builder is the state of the head's only task that assigns offsets, in files and in the log.
 type builder struct {
 	*Batcher
 	log    cluster.EpochID
@@ -226,20 +226,16 @@ func (b *builder) buildBatch(writes []*Write, queue *writeQueue) {
 		}
 		b.items = append(b.items, writes[index].Item)
 	}
-	built, storage := batch.Build(b.newHeader(), b.items)
+	built, storage := batch.Prepare(b.newHeader(), b.items)
 	if safeOffset := built.FindSafeOffset(); safeOffset != b.offset {
 		storage.Release()
 		for b.offset < safeOffset {
 			empty, emptyStorage := batch.Build(b.newHeader(), nil)
 			b.logBatch(pendingBatch{Batch: empty}, emptyStorage)
 		}
-		built, storage = batch.Build(b.newHeader(), b.items)
+		built, storage = batch.Prepare(b.newHeader(), b.items)
 	}
 	clear(b.items)
-	for index := range writes {
-		writes[index].Payload = nil
-		writes[index].Waiter.ReleasePayload()
-	}
 	b.logBatch(pendingBatch{Batch: built, writes: writes, queue: queue}, storage)
 }
 
@@ -247,15 +243,21 @@ func (b *builder) newHeader() batch.Header {
 	return batch.Header{Chain: b.config.Projection.Chain, Log: b.log, Offset: b.offset, Watermark: b.config.Log.Watermark(), UnixNanos: b.config.Runtime.Now().UnixNano()}
 }
 
-// logBatch extends the log with pending, or fails its writes if the log is sealed.
+// logBatch has pending follow the earlier batches into the log, or fails its writes if the log is sealed.
 func (b *builder) logBatch(pending pendingBatch, storage *buffer.Buffer) {
 	b.throttle.debtBytes += float64(len(pending.Bytes))
 	b.offset, b.loggedWatermark = pending.Range().End, pending.Watermark
 	pending.acceptedAt = b.config.Runtime.Now()
-	if b.addToWindow(pending) {
-		b.config.Log.AppendBatch(pending.Batch, storage, pending.acceptedAt)
-	} else {
-		storage.Release()
-		failWrites(pending.writes, ErrSealed)
+	staged := &stagedBatch{pendingBatch: pending, storage: storage}
+	switch {
+	case !b.addToWindow(staged):
+		staged.abandon()
+	case len(pending.writes) > 1 && len(pending.Bytes) > b.config.InlineCopyBytes:
+		b.config.Runtime.Go(func() {
+			platform.GrowStack()
+			b.copyAndAppend(staged)
+		})
+	default:
+		b.copyAndAppend(staged)
 	}
 }
