@@ -3,7 +3,7 @@
 ## Problem
 
 On a quiet 32-core machine one chain took 88,000 appends/s of 4 KiB with 19 cores idle, and 43,000 mixed ones with TLS. With 512 clients the limit was latency. With 9,000 it was
-the head's 8 processors, its memory pool and its collector. [Lanes](lanes.md) have their own file.
+the head's 8 processors, its memory pool and its collector. [Lanes](lanes.md) have their own file, and [a later one](parallel-batches.md) has the current profile and limits.
 
 Figures marked "quiet" are runs of 2 to 8 s on a 32-core EPYC VM that did nothing else, on tmpfs. Each series had another VM. Those marked "shared" are from 8 cores of a busy Xeon, where
 consecutive runs differ by 20%, so two variants ran there side by side. CPU is that of the three servers per append, unless stated.

@@ -111,6 +111,6 @@ Mean times of a 4 KiB append at 165,000/s, in µs. A batch had 55 appends, and t
 
 Twice NATS needs about 2,100 of these 3,100. The two hops alone take 1,000: each moves 225 KB between two processes and wakes three threads. The prototype gains its last 30% by building a batch on every loop
 and sending it on that loop's lane. The product has one builder, which assigns the offsets and then copies the payloads, at about 5 µs per append. With 2,048 connections the chain stopped at 196,000/s, with 6 ms of queue in front of it.
-So the next step is to copy and send several batches at once, after their offsets are assigned. It was not built. It must allow for a payload that imitates a header, which moves every later offset.
+So the next step was to [copy several batches at once](parallel-batches.md), after their offsets are assigned. That entry has the current profile and limits.
 
 With TLS and 9,000 connections the limit is the processors: an append takes the servers 180 µs and the generator 80, so 150,000/s would need 39.
