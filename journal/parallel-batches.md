@@ -89,7 +89,7 @@ The 32 processors are [worth about 22](large-blobs.md#roofline), and no run kept
 
 | Target | Now | Limit on this machine | What stands in the way |
 | --- | --- | --- | --- |
-| 4 KiB, 512 connections, tmpfs: twice NATS, 240,000/s | 158,000: **missed** | 26 processors at 64 + 50 µs allow 228,000. The [bare prototype](event-loops.md#roofline) has 225,000 | Latency. The target needs 2.1 ms instead of 3.2. Before the change, the two hops took 1.0 ms, the way from the head's receipt to its next request 0.9, the receipts 0.4, the batch 0.4, and the tail's write, marks and watermark 0.5. The servers' threads waited for a processor for 3 s per second while 12 were idle. With 2,048 connections the chain has 89% of the limit |
+| 4 KiB, 512 connections, tmpfs: twice NATS, 240,000/s | 158,000: **missed** | 26 processors at 64 + 50 µs allow 228,000. The [bare prototype](event-loops.md#roofline) has 225,000 | Latency. The target needs 2.1 ms instead of 3.2. Before the change, the two hops took 1.0 ms, the way from the head's receipt to its next request 1.0, the receipts 0.4, the batch 0.4, and the tail's write, marks and watermark 0.5. The servers' threads waited for a processor for 3 s per second while 12 were idle. With 2,048 connections the chain has 89% of the limit |
 | The same on disk: 3 times, 108,000/s | 91,000: **missed** | Three copies on one virtual disk, which [`fio` gave 1,040 to 1,580 MB/s](missed-targets.md): 80,000 to 122,000/s. It was not measured again | The disk. Each writer is in a write for 80% of the time, a write takes 1.2 to 1.4 ms, and 21 processors are idle |
 | Mixed, TLS, 9,000 connections: 150,000/s | 86,000: **missed** | 26 processors at 190 + 120 µs allow 84,000 | CPU. The target needs 46 processors. A second chain lowers the rate. Separate machines were not measured |
 | CPU at 4 KiB: 40 µs | 69: **missed** | The bare prototype has 39 to 49 | Idle processors cost 14 µs. Of the rest, the head's system calls are about half |
