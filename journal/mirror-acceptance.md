@@ -51,13 +51,63 @@ A live load of 1 GB/s was not reached: with mixed blobs on 4 chains, the cluster
 | The same with eight connections | | 13.2, 13.4, 15.2 | |
 | No delay, packs of 256 MiB | | 3.9 | |
 
-Eight connections did not help, so the window is no longer the limit. Two causes are likely, and neither is proven: packs yield to chunks only under `--max-rate`,
+Eight connections did not help, so the window is no longer the limit. Two causes seemed likely (see the second attempt): packs yield to chunks only under `--max-rate`,
 and a range that the archiver has packed first waits for that whole pack. Small packs make the second far more frequent than the default of 4 GiB.
 
 **Append p99** at 20 MB/s of mixed blobs on those cores, in runs of 5 s: 11.5, 10.5 and 10.8 ms without an agent; 10.0, 11.5 and 11.0 with one; 10.2, 11.3 and 11.2 with a paused one.
 
 **A cycle's cost.** With 100,000 further packs and records in the store (sparse files for 430 TB), the agent took 40 ms of CPU in 8 s with one append per second, as it did without them. Its start took 3.2 s instead of 1.4,
 and its resident memory was 295 MiB instead of 177. One run each. The start and the daily audit do grow with the number of packs, and a decade's 7.5 million were not tried.
+
+## Second attempt
+
+**The lag was mostly an artifact of the benchmark.** On 32 cores, with 10 for each case, it was no better than on 3: a p99 of 10.0, 4.2 and 6.6 s with default packs, and 15.3, 13.0 and 15.5 s with packs of 256 MiB.
+So my guess of CPU shortage was wrong. A log of each fetch, on 3 cores, showed that the *first* chunk on new connections took 1.4 to 5.4 s, and later ones 0.2 to 0.5 s. By then the archiver had packed that range, and the wait was for a pack on equally new connections.
+The loopback's MTU of 65,536 caused that slow start: with Ethernet's 1,500, the first chunk takes 0.7 s. `mirror-live.sh` now sets that. All runs use BBR; the namespace was not permitted to select CUBIC.
+
+**Pacing was a real fault.** Each chunk was paced by the *rest* of its gap, so 100 MB took 1 s instead of 0.4 s. A gap is now paced as a whole. A gap of one chunk, as at the average load, is paced as before.
+
+Lag at 100 MB/s and 50 ms, on 3 cores of a busy machine:
+
+| Case | p99, s | Median, s | Target |
+| --- | --- | --- | --- |
+| MTU 1,500 alone; default packs, runs of 12 s | 2.3, **5.5**, 2.1 | 1.7, 1.7, 1.6 | 5 |
+| With the new pacing, in turn with those | 1.7, 1.6, 1.7 | 1.3, 1.3, 1.3 | 5 |
+| The same in runs of 20 s, on a busier machine | 2.6, 2.8, 1.8 | 1.8, 1.9, 1.4 | 5 |
+| Packs of 256 MiB (the first run took only 86 MB/s) | 3.2, **6.1**, 2.2 | 2.2, 2.0, 1.6 | 5 |
+| The same with SIGKILL of the tail | 7.3, 6.7, 6.3 | 1.9, 2.3, 1.6 | 20 |
+| The same in 14 runs of 10 s | 5.2 to 12.8 | 1.6 to 7.0 | 20 |
+| That with MTU 65,536 and the old pacing, in 8 runs of 20 s | 13.0 to 17.6 | 4.8 to 10.9 | 20 |
+
+One of three runs of the last case on 32 cores had no result after 60 s, and left no log. None of the 25 runs with SIGKILL in this table repeated that, and its cause is unknown.
+
+What remains: a range that the archiver packs before the agent has fetched it waits for that whole pack, 2 to 3 s for 256 MiB. No run above completes a default pack, for which that would take 16 times as long,
+but which the archiver also needs 16 times as long to write. Fetching the range from the pack was not built, since a hard disk needs up to 2 s per MiB for that. Nor was a second chunk in flight: one at a time carries about 150 MB/s per chain at 50 ms.
+
+**One agent at 1 GB/s.** Blobs of 1 MiB on 4 chains, without delay or the new pacing. The agent, 12 servers and the load shared 32 cores of an AMD EPYC. Its host was busy: the cores waited 110, 362 and 62 s during the three sets of runs.
+
+| | Default packs, 12 s | Packs of 256 MiB, 8 s | Target |
+| --- | --- | --- | --- |
+| Appended, MB/s | 999, **574**, 944 | **862, 826, 828** | 1,000 |
+| Lag p99, s | 2.6, 7.8, 4.8 | 7.2, 8.8, 8.2 | |
+| Agent's peak memory, MiB | 888, 889, 887 | 886, 886, 890 | 1,024 |
+| Its core-seconds per GB | 5.2, 6.2, 5.6 | 8.8, 9.2, 8.8 | |
+
+So the agent kept up with 1 GB/s of chunks in the one run in which the cluster took that much. With packs too, every byte travels twice, and that is **not shown**: the cluster did not take the load, and the lag was higher.
+A backlog of 8 GB in packs went up at 1,577, 1,529 and 1,552 MB/s, in 652, 878 and 609 MiB.
+
+**The restore still misses its target.** Those 8 GB reached the first server at 945, 1,382 and 1,381 MB/s, which is **36, 44 and 42%** of peer repair (2,640, 3,124 and 3,281 MB/s), with 1.07 bytes read per byte. The first append took 0.9 to 1.1 s.
+A longer run did not help, as I had expected it to, since peer repair gained as much. A server has 4 jobs per fast disk, and each block that it requests from the mirror also waits for a poll, and is read, decrypted, checked and encrypted again: 3.1 core-seconds per GB.
+More jobs for the mirror were not tried. The agent's memory is already near its limit, and 1.4 GB/s already exceeds a link of 10 Gbit/s.
+
+**The manual's restore page**, followed by a model that had written neither stage, after SIGKILL and erasure under 20 MB/s on 2 chains. `mirror read` decided what was mirrored, and each receipt was read before and after the waiver.
+
+| Restore | Receipts before a `mirror wait`, exact | Later and mirrored, exact | Not mirrored, `data_lost` | Other answers |
+| --- | --- | --- | --- | --- |
+| A reinstalled chain | 395 | 186 | 34 | 0 |
+| The site | 301 | 146 | 53 | 0 |
+
+A full bucket had been tested only with a mock. `TestMirrorWaitNamesAFullBucketAndRefusedCredentials` now uses MinIO's quota. With the new pacing, 3,000 new seeds of `TestRestoreSeeds` and 2,000 of `TestMirrorSeeds` passed.
 
 ## What the seeds found
 
