@@ -129,3 +129,26 @@ Three runs of `benchmarks/streams.sh` at de17beac. The host was busy during the 
 | Python reads 8 MiB frames, GB/s; 4 KiB frames, thousands/s | | 1.36, 1.44, 1.30; 252, 236, 228 |
 | `cat`, as a share of a scan | 80% | 97, 96, 96% |
 | A follower's p99 at 524 MB/s, ms | 20 | **68, 45, 37** |
+
+## The missed targets, and the faults at half of the capacity
+
+These are three runs at 9d675ec9 (tails) and its parent (heads), on the quiet machine with TLS and 4 chains. The host withheld 17 to 37 s of CPU time in the first round, and up to 4 s in the others.
+The load is 150 frames of 8 MiB per second, or 1.26 GB/s, with one follower. No run had an error or a mismatch. The target is 1 s.
+
+| Fault | Longest frame, ms | Follower's longest lag, ms |
+| --- | --- | --- |
+| Head paused | 449; 440; 433 | **1,304**; 601; 799 |
+| Tail paused | 454; 447; 447 | 566; 585; 494 |
+| Head killed | 174; 193; 160 | 834; 836; 416 |
+| Tail killed | 189; 162; 174 | 715; 335; 401 |
+| Head slow; the harness's time limit ended two runs | 435 | 475 |
+| Tail slow | 438; 447; 431 | 592; 513; 492 |
+
+A server that is cut off or rebuilt was not measured at this load. At 10 frames per second on 3 cores, all 18 runs stayed below 0.6 s, so the [earlier 1.41 s](subscriptions.md#measurements) did not repeat.
+
+| Target | Result | Attempts | Limit |
+| --- | --- | --- | --- |
+| One writer, 5 GB/s | 2.4 GB/s | [Three changes kept, and over ten rejected](large-blobs.md) | The one machine's CPU for three TLS hops. Servers that store almost nothing reach 3.05 GB/s. Four chains of the bare prototype, with 32 unordered blobs of 8 MiB in flight and `crypto/tls`, reach 3.02, 3.22 and 3.16 |
+| The command line; Python, 2 GB/s | 1.5; 1.9 GB/s | `splice`, `tee` and three copying tasks; [`vmsplice`](python.md#speed) | The stream's own 2.4 GB/s, on processors that also run the producer and the pipe's two copies. `cat` fills a pipe at 2.35 GB/s at best |
+| A follower's p99, 20 ms | 53; 32; 32 ms at 500 frames of 1 MiB per second for 20 s. With 4 KiB frames, 7 to 10 ms | [Longer runs, and a fixed number of processors](large-blobs.md#a-followers-p99), which each gave 20 to 25 ms once | The write's own p99 is 10 ms, and the read follows its push. The rest is not attributed, so no hard limit is shown. Sending the payload with the push was not tried |
+| A follower's longest lag in a fault, 1 s | 1.3 s in 1 of 16 runs | [The fixes above](#faults), and [reads that leave a slow member](member-reads.md) | That run had the busiest host. The cause was not examined. One follower reads about 1.8 GB/s, so at this load a stall probably takes twice its length to make up |
