@@ -15,14 +15,7 @@ import (
 func TestCatOrdersSequentialWriters(t *testing.T) {
 	const blobCount = 300
 	runMock(t, 3, func(m *mockCluster, c *Client) {
-		for _, chain := range m.chains {
-			chain.intercept = func(requestType protocol.Type) error {
-				if requestType == protocol.TypeList || requestType == protocol.TypeWrite && m.scheduler.DrawBool(0.2) {
-					m.scheduler.Sleep(m.scheduler.DrawDuration(0, 2*time.Second))
-				}
-				return nil
-			}
-		}
+		m.delayListingsAndWrites(0.2, 2*time.Second)
 		m.process.Go(func() {
 			for index := range blobCount {
 				writer := m.newClient()
@@ -165,4 +158,16 @@ func TestCatComparesTheBytesOfAKeyThatWasStoredTwice(t *testing.T) {
 			t.Errorf("blobs = %q, expected %q", actual, expected)
 		}
 	})
+}
+
+// delayListingsAndWrites delays every listing, and each write with writeProbability, by up to maxDelay.
+func (m *mockCluster) delayListingsAndWrites(writeProbability float64, maxDelay time.Duration) {
+	for _, chain := range m.chains {
+		chain.intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeList || requestType == protocol.TypeWrite && m.scheduler.DrawBool(writeProbability) {
+				m.scheduler.Sleep(m.scheduler.DrawDuration(0, maxDelay))
+			}
+			return nil
+		}
+	}
 }

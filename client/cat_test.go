@@ -28,14 +28,7 @@ func collectValues[T any](sequence iter.Seq2[T, error]) (values []T, err error) 
 func TestCatIsOrderedWhileWriterChangesChains(t *testing.T) {
 	const blobCount = 400
 	runMock(t, 3, func(m *mockCluster, c *Client) {
-		for _, chain := range m.chains {
-			chain.intercept = func(requestType protocol.Type) error {
-				if requestType == protocol.TypeList || requestType == protocol.TypeWrite && m.scheduler.DrawBool(0.1) {
-					m.scheduler.Sleep(m.scheduler.DrawDuration(0, 900*time.Millisecond))
-				}
-				return nil
-			}
-		}
+		m.delayListingsAndWrites(0.1, 900*time.Millisecond)
 		receiptCount := 0
 		m.process.Go(func() {
 			for writer := m.newClient(); receiptCount < blobCount; receiptCount++ {

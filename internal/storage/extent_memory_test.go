@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"runtime"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -13,14 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
-
-func measureHeapBytes() int64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.GC() // The second collection empties the pools of buffers.
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
 
 // A server's default memory limit is 400 MiB.
 func TestExtentsOfAFullServerNeedUnder64MiB(t *testing.T) {
@@ -34,13 +25,13 @@ func TestExtentsOfAFullServerNeedUnder64MiB(t *testing.T) {
 	defer store.Close()
 	d := store.disks.ListUsable()[0]
 	handle := store.catalog.Create()
-	initialBytes := measureHeapBytes()
+	initialBytes := testutil.MeasureHeapBytes()
 	for number := range uint64(packCount) {
 		start := number % packsPerLog * defaultPackBytes
 		file := segment.Segment{Disk: d, Log: cluster.EpochID{Number: number / packsPerLog}, Start: start, PackEnd: start + defaultPackBytes}
 		store.extents.Adopt(handle, extent.NewPack(file, nil, &index.Summary{}), false)
 	}
-	actual := measureHeapBytes() - initialBytes
+	actual := testutil.MeasureHeapBytes() - initialBytes
 	t.Logf("%d bytes", actual)
 	if actual > 64<<20 {
 		t.Errorf("heap bytes = %d, expected at most 64 MiB", actual)

@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"regexp"
@@ -133,9 +132,7 @@ func decodeJSON[Value any](t testing.TB, text string) (value Value) {
 }
 
 func generateContent(seed byte, sizeBytes int) string {
-	data := make([]byte, sizeBytes)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return string(data)
+	return string(testutil.GenerateBytes(seed, sizeBytes))
 }
 
 func checkEqual[Value comparable](t testing.TB, description string, actual, expected Value) {

@@ -141,9 +141,7 @@ func testObjectBesideStream(s *shell) {
 }
 
 func testAbandonedUpload(s *shell) {
-	store, err := client.New(s.cluster.ClientConfig())
-	testutil.RequireNoError(s, err)
-	defer store.Close()
+	store := s.connect()
 	// The wrong checksum ends the upload after its blobs are stored.
 	if _, err := store.PutObject(s.Context(), "abandoned", strings.NewReader(generateContent(6, 1<<20)), client.ExpectChecksum(1)); err == nil {
 		s.Fatal("upload succeeded, expected a checksum mismatch")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -149,9 +150,7 @@ func testResume(s *shell) {
 		files[fmt.Sprintf("%d/%d", index%10, index)] = generateContent(byte(index), index)
 	}
 	s.writeFiles(files)
-	store, err := client.New(s.cluster.ClientConfig())
-	testutil.RequireNoError(s, err)
-	defer store.Close()
+	store := s.connect()
 
 	killed := s.newCommand("put", "-r", ".", "resume")
 	testutil.RequireNoError(s, killed.Start())
@@ -171,14 +170,12 @@ func testResume(s *shell) {
 
 func testChangingSource(s *shell) {
 	s.writeFiles(map[string]string{"source": generateContent(1, 2*client.MaxBlobBytes)})
-	store, err := client.New(s.cluster.ClientConfig())
-	testutil.RequireNoError(s, err)
-	defer store.Close()
+	store := s.connect()
 	// The progress callback modifies the file at a known point: after the first read.
 	copier := transfer.Copier{Client: store, Progress: progressFunc(func() {
 		s.writeFiles(map[string]string{"source": strings.Repeat("A", 2*client.MaxBlobBytes)})
 	})}
-	_, err = copier.PutFile(s.Context(), s.resolvePath("source"), "changing")
+	_, err := copier.PutFile(s.Context(), s.resolvePath("source"), "changing")
 	checkContains(s, fmt.Sprint(err), transfer.ErrSourceChanged.Error())
 	checkEqual(s, "names", s.listNames("changing"), "")
 }
@@ -249,16 +246,14 @@ func TestLargeGetIsCompleteOrLeavesNoTarget(t *testing.T) {
 
 	config := s.cluster.ClientConfig()
 	config.Timeout = 3 * time.Second
-	store, err := client.New(config)
-	testutil.RequireNoError(t, err)
-	defer store.Close()
+	store := clustertest.OpenClient(t, config)
 	copier := transfer.Copier{Client: store, Progress: progressFunc(func() {
 		if _, err := os.Lstat(s.resolvePath("target")); err == nil {
 			t.Error("target exists during the download, expected only a temporary file")
 		}
 		s.cluster.Stop()
 	})}
-	_, err = copier.GetFile(t.Context(), "large", s.resolvePath("target"))
+	_, err := copier.GetFile(t.Context(), "large", s.resolvePath("target"))
 	checkContains(t, fmt.Sprint(err), "unavailable")
 	entries, err := os.ReadDir(s.directory)
 	testutil.RequireNoError(t, err)

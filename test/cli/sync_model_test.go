@@ -79,9 +79,7 @@ func TestNameHoldsOneRun(t *testing.T) {
 	for _, role := range []access.Role{access.RoleAppend, access.RoleReadAppend} {
 		config := s.cluster.ClientConfig()
 		config.Token = s.issueToken(role, "lab")
-		writer, err := client.New(config)
-		testutil.RequireNoError(t, err)
-		t.Cleanup(func() { writer.Close() })
+		writer := clustertest.OpenClient(t, config)
 		writers = append(writers, writer)
 	}
 	reader := s.connect()

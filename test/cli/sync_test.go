@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -50,10 +51,7 @@ func TestSync(t *testing.T) {
 }
 
 func (s *shell) connect() *client.Client {
-	store, err := client.New(s.cluster.ClientConfig())
-	testutil.RequireNoError(s, err)
-	s.Cleanup(func() { store.Close() })
-	return store
+	return clustertest.OpenClient(s, s.cluster.ClientConfig())
 }
 
 func (s *shell) startCommand(arguments ...string) *command {

@@ -12,7 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
-	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -45,9 +45,7 @@ func TestRepeatedSyncNeedsNoCountOfCopies(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, startCluster(t, 1))
 	s.writeFiles(map[string]string{"lane1/reads": "content", "lane1/done": "", "done": ""})
-	store, err := client.New(platform.Inject(s.cluster.ClientConfig(), platform.System{}, oldServerNetwork{unknownType: protocol.TypeCopies}))
-	testutil.RequireNoError(t, err)
-	defer store.Close()
+	store := clustertest.OpenClient(t, platform.Inject(s.cluster.ClientConfig(), platform.System{}, oldServerNetwork{unknownType: protocol.TypeCopies}))
 	config := ingest.Config{
 		Copier: &transfer.Copier{Client: store, StateDirectory: s.stateHome}, Directory: s.directory, Name: "run", OnResult: func(ingest.FileResult) {},
 	}
@@ -62,9 +60,7 @@ func TestSyncNamesNothingUntilServersAnswerOccupancy(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, startCluster(t, 1))
 	s.writeFiles(map[string]string{"run/reads": "content", "run/done": ""})
-	store, err := client.New(platform.Inject(s.cluster.ClientConfig(), platform.System{}, oldServerNetwork{unknownType: protocol.TypeOccupancy}))
-	testutil.RequireNoError(t, err)
-	defer store.Close()
+	store := clustertest.OpenClient(t, platform.Inject(s.cluster.ClientConfig(), platform.System{}, oldServerNetwork{unknownType: protocol.TypeOccupancy}))
 	config := s.newIngestConfig("run", func(ingest.FileResult) {})
 	config.Copier.Client = store
 	for _, marker := range []string{"done", ""} {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -43,7 +44,7 @@ func TestArchiveRoundTrip(t *testing.T) {
 	cluster := startCluster(t, 2)
 	seed := rand.Uint64()
 	t.Logf("seed=%d", seed)
-	writer := newClient(t, cluster)
+	writer := clustertest.OpenClient(t, cluster.ClientConfig())
 	random := rand.New(rand.NewPCG(seed, 0))
 	expected := sha256.New()
 	storage := make([]byte, client.MaxBlobBytes)
@@ -58,7 +59,7 @@ func TestArchiveRoundTrip(t *testing.T) {
 		remainingBytes -= int64(len(blob))
 	}
 
-	reader := newClient(t, cluster)
+	reader := clustertest.OpenClient(t, cluster.ClientConfig())
 	actual := sha256.New()
 	for _, receipt := range receipts {
 		testutil.RequireNoError(t, reader.ReadTo(t.Context(), actual, receipt.File, receipt.Offset, receipt.Length))

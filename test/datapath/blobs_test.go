@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -28,7 +29,9 @@ func TestBlobs(t *testing.T) {
 		{"another client reads right after the receipt", testReadAfterReceipt},
 		{"invalid arguments are refused", testInvalidArguments},
 	} {
-		t.Run(testCase.name, func(t *testing.T) { testCase.run(t, newClient(t, cluster), newClient(t, cluster)) })
+		t.Run(testCase.name, func(t *testing.T) {
+			testCase.run(t, clustertest.OpenClient(t, cluster.ClientConfig()), clustertest.OpenClient(t, cluster.ClientConfig()))
+		})
 	}
 }
 

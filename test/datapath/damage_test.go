@@ -36,7 +36,7 @@ type damageFixture struct {
 
 func newDamageFixture(t *testing.T) *damageFixture {
 	f := &damageFixture{cluster: startCluster(t, 1), blob: generateData(1, client.MaxBlobBytes)}
-	f.store = newClient(t, f.cluster)
+	f.store = clustertest.OpenClient(t, f.cluster.ClientConfig())
 	f.receipt = appendBlob(t, f.store, "damage", f.blob)
 	f.projection = getProjection(t, f.store)
 	return f

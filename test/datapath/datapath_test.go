@@ -20,14 +20,6 @@ func startCluster(t *testing.T, chainCount int) *localcluster.Cluster {
 	return clustertest.Start(t, localcluster.Config{Chains: chainCount, RegistryNodes: 1})
 }
 
-func newClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
-	t.Helper()
-	store, err := client.New(cluster.ClientConfig())
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { store.Close() })
-	return store
-}
-
 func generateData(seed uint64, sizeBytes int) []byte {
 	data := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte(codec.AppendUint64(make([]byte, 24), seed))).Read(data)

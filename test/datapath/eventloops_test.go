@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
-	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func TestEventLoopsServeAppendsAndReadsAcrossTheLossOfAHead(t *testing.T) {
@@ -39,9 +38,7 @@ func TestEventLoopsServeAppendsAndReadsAcrossTheLossOfAHead(t *testing.T) {
 	}
 	var group sync.WaitGroup
 	for clientIndex := range clientCount {
-		store, err := client.New(cluster.ClientConfig())
-		testutil.RequireNoError(t, err)
-		t.Cleanup(func() { store.Close() })
+		store := clustertest.OpenClient(t, cluster.ClientConfig())
 		for taskIndex := range tasksPerClient {
 			group.Go(func() {
 				if err := appendAndRead(store, fmt.Sprintf("lab/%d-%d", clientIndex, taskIndex)); err != nil {

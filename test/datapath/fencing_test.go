@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -22,8 +23,8 @@ func countWedges(t *testing.T, store *client.Client) map[string]uint64 {
 
 func TestFencing(t *testing.T) {
 	cluster := startCluster(t, 1)
-	store := newClient(t, cluster)
-	mistaken := newClient(t, cluster)
+	store := clustertest.OpenClient(t, cluster.ClientConfig())
+	mistaken := clustertest.OpenClient(t, cluster.ClientConfig())
 	expected := []byte("ACGT")
 
 	// A restart forces a new epoch, so that the older one below is real.

@@ -33,7 +33,7 @@ func TestKillingEveryProcessLosesNoAcknowledgedAppend(t *testing.T) {
 	var appendCount atomic.Int64
 	receipts := make([][]client.Receipt, writerCount)
 	for writer := range writerCount {
-		store := newClient(t, cluster)
+		store := clustertest.OpenClient(t, cluster.ClientConfig())
 		group.Go(func() {
 			for ctx.Err() == nil {
 				if receipt, err := store.Append(ctx, fmt.Sprint("instrument-", writer), generateBlob(writer, len(receipts[writer]))); err == nil {
@@ -60,7 +60,7 @@ func TestKillingEveryProcessLosesNoAcknowledgedAppend(t *testing.T) {
 	stopWriters()
 	group.Wait()
 
-	reader := newClient(t, cluster)
+	reader := clustertest.OpenClient(t, cluster.ClientConfig())
 	for writer := range writerCount {
 		group.Go(func() {
 			for index := 0; index < len(receipts[writer]) && !t.Failed(); index++ {

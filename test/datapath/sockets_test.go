@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -54,7 +55,7 @@ func callServer(t *testing.T, address string, frame []byte) error {
 
 func TestBadInputOnSockets(t *testing.T) {
 	cluster := startCluster(t, 1)
-	store := newClient(t, cluster)
+	store := clustertest.OpenClient(t, cluster.ClientConfig())
 	data := []byte("ACGT")
 	receipt := appendBlob(t, store, "sockets", data)
 	projection := getProjection(t, store)
@@ -64,7 +65,7 @@ func TestBadInputOnSockets(t *testing.T) {
 		t.Helper()
 		expected := generateData(1, sizeBytes)
 		receipt := appendBlob(t, store, "sockets", expected)
-		checkRead(t, newClient(t, cluster), receipt.File, receipt.Offset, expected)
+		checkRead(t, clustertest.OpenClient(t, cluster.ClientConfig()), receipt.File, receipt.Offset, expected)
 		if actual := getProjection(t, store); actual.Epoch != projection.Epoch {
 			t.Errorf("epoch = %d (%s), expected %d", actual.Epoch, actual.Reason, projection.Epoch)
 		}

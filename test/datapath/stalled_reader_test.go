@@ -19,7 +19,7 @@ func TestStalledReadersDelayNoOtherAndResume(t *testing.T) {
 	// This many responses fill the pool large_responses.
 	const pooledResponseCount = 12
 	cluster := startCluster(t, 1)
-	store := newClient(t, cluster)
+	store := clustertest.OpenClient(t, cluster.ClientConfig())
 	content := generateData(1, client.MaxBlobBytes)
 	receipt := appendBlob(t, store, "stalled", content)
 	projection := getProjection(t, store)

@@ -234,7 +234,7 @@ func readServerStatus(t *testing.T, store *client.Client, name string) client.Se
 }
 
 func measureRestart(t *testing.T, processes *localcluster.Cluster, missedBlobs int) {
-	store := newClient(t, processes)
+	store := clustertest.OpenClient(t, processes.ClientConfig())
 	defer store.Close()
 	history, err := store.Epochs(t.Context(), 0)
 	testutil.RequireNoError(t, err)

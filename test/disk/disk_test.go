@@ -11,18 +11,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
-
-func newClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
-	t.Helper()
-	store, err := client.New(cluster.ClientConfig())
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { store.Close() })
-	return store
-}
 
 func listFiles(t *testing.T, elements ...string) []string {
 	t.Helper()

@@ -68,7 +68,7 @@ func TestWaiverOfAnEarlierFormatApplies(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory, expected := extractArchive(t, path)
 			processes := clustertest.Start(t, localcluster.Config{Directory: directory})
-			store := newClient(t, processes)
+			store := clustertest.OpenClient(t, processes.ClientConfig())
 			// Without a declaration no salvage runs, so only the stored digest can make a waiver apply.
 			if !expected.HasWaiver {
 				declareLostRanges(t, processes, store, expected.LostRanges)
@@ -102,7 +102,7 @@ func TestWriteLossArchive(t *testing.T) {
 		t.Skip("set -write-archive to add an archive")
 	}
 	processes := clustertest.Start(t, localcluster.Config{Chains: 1, ArchiveDisks: 1, RegistryNodes: 1, ServerArguments: []string{"--segment-size", "64KiB", "--pack-size", "1MiB"}})
-	store := newClient(t, processes)
+	store := clustertest.OpenClient(t, processes.ClientConfig())
 	description := archiveDescription{ClusterID: processes.ClusterID(), HasWaiver: true, Receipts: map[string]client.Receipt{"intact": appendKeyed(t, store, "intact")}}
 	for _, sizeBytes := range []int{5 * pack.BlockBytes, 100} {
 		_, err := store.PutObject(t.Context(), fmt.Sprint("object-", 1_000_000-sizeBytes), bytes.NewReader(make([]byte, sizeBytes)))

@@ -26,7 +26,7 @@ func TestStoredMarksKeepALostLogFromReadingAsUnwritten(t *testing.T) {
 	for _, path := range slices.Concat(listFiles(t, directory, "server-*/*/logs", logName), listFiles(t, directory, "server-*/*/catalog-*")) {
 		testutil.RequireNoError(t, os.RemoveAll(path))
 	}
-	store := newClient(t, clustertest.Start(t, localcluster.Config{Directory: directory}))
+	store := clustertest.OpenClient(t, clustertest.Start(t, localcluster.Config{Directory: directory}).ClientConfig())
 	index := slices.IndexFunc(expected.Content.Blobs, func(blob client.Blob) bool {
 		name, _ := record.ParseFileName(blob.File)
 		return name.Epoch == log

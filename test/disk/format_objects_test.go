@@ -29,7 +29,7 @@ func createCollision(content []byte) []byte {
 func TestObjectsWithoutSHA256(t *testing.T) {
 	t.Parallel()
 	directory, description := extractArchive(t, "testdata/format-1.zip")
-	store := newClient(t, clustertest.Start(t, localcluster.Config{Directory: directory}))
+	store := clustertest.OpenClient(t, clustertest.Start(t, localcluster.Config{Directory: directory}).ClientConfig())
 	for _, expected := range description.Content.Objects {
 		content := description.Content.ObjectData[expected.Name]
 		if actual, err := store.PutObject(t.Context(), expected.Name, bytes.NewReader(content)); err != nil || actual != expected {

@@ -117,7 +117,7 @@ func TestStoredFooterCopyReplacesADestroyedFooter(t *testing.T) {
 		t.Fatalf("%d segments have a copy of their footer, expected %d", destroyedCount, cluster.ReplicaCount)
 	}
 	processes := clustertest.Start(t, localcluster.Config{Directory: directory})
-	if difference := cmp.Diff(expected.Content, readContent(t, newClient(t, processes))); difference != "" {
+	if difference := cmp.Diff(expected.Content, readContent(t, clustertest.OpenClient(t, processes.ClientConfig()))); difference != "" {
 		t.Errorf("content differs (-expected +actual):\n%s", difference)
 	}
 	if output, err := os.ReadFile(processes.LogPath("server-0")); err != nil || bytes.Contains(output, []byte("invalid log bytes")) {
@@ -140,7 +140,7 @@ func waitUntilPacked(t *testing.T, store *client.Client) {
 func checkArchive(t *testing.T, path string, archiveDiskCount int) {
 	directory, expected := extractArchive(t, path)
 	processes := clustertest.Start(t, localcluster.Config{Directory: directory, ArchiveDisks: archiveDiskCount})
-	store := newClient(t, processes)
+	store := clustertest.OpenClient(t, processes.ClientConfig())
 	if archiveDiskCount > 0 {
 		waitUntilPacked(t, store)
 		if len(listFiles(t, directory, "server-0/archive-*/logs/*/*.pack")) == 0 {
@@ -217,7 +217,7 @@ func TestWriteArchive(t *testing.T) {
 		t.Skip("set -write-archive to add an archive")
 	}
 	processes := clustertest.Start(t, localcluster.Config{Chains: 2, ArchiveDisks: 1, RegistryNodes: 1, ServerArguments: []string{"--segment-size", "64KiB", "--pack-size", "1MiB"}})
-	store := newClient(t, processes)
+	store := clustertest.OpenClient(t, processes.ClientConfig())
 	ctx := t.Context()
 	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{}}
 	// In the second round chain 0 is full, so it stores redirects for its keys. This reserve leaves it able to join.

@@ -42,7 +42,7 @@ func startFixture(t *testing.T, kind string, smallServerCount int, config localc
 		mountFileSystem(t, kind, f.mounts[number])
 	}
 	f.Cluster = clustertest.Start(t, config)
-	f.store = newClient(t, f.Cluster)
+	f.store = clustertest.OpenClient(t, f.ClientConfig())
 	// The prefix prefers chain 0 even once the cluster map says that it is full.
 	chains := slices.Repeat([]cluster.Chain{{Weight: 1}}, config.Chains)
 	chains[0].UsedPercent = 100

@@ -188,7 +188,7 @@ func TestNamesAndKeysLeaveAFullChain(t *testing.T) {
 	runOnFileSystems(t, []string{"tmpfs", "ext4"}, func(t *testing.T, kind string) {
 		f := startFixture(t, kind, cluster.ReplicaCount, localcluster.Config{Chains: 1, Disks: 1, Spares: cluster.ReplicaCount})
 		// These clients keep the first cluster map until a server refers them on.
-		staleWriter, staleLister := newClient(t, f.Cluster), newClient(t, f.Cluster)
+		staleWriter, staleLister := clustertest.OpenClient(t, f.ClientConfig()), clustertest.OpenClient(t, f.ClientConfig())
 		stores := map[string]namedStore{"go": newGoStore(t, staleWriter), "cli": newCommandStore(f), "http": newHTTPStore(t, f.Nodes()[0].HTTPAddress)}
 		records := namedRecords{}
 		records.store(t, stores["go"], "old")

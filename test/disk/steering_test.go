@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -27,7 +28,7 @@ func (f *fixture) countPrefixesOfFirstChain() (prefixCount int) {
 		}
 		return err
 	})
-	store := newClient(f.t, f.Cluster)
+	store := clustertest.OpenClient(f.t, f.ClientConfig())
 	for number := range steeredPrefixCount {
 		receipt, err := store.Append(f.t.Context(), fmt.Sprint("steered-", number), []byte("data"), client.Pinned())
 		testutil.RequireNoError(f.t, err)

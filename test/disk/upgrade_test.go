@@ -84,7 +84,7 @@ func TestFormat1IsArchivedInARollingUpgrade(t *testing.T) {
 	directory, expected := extractArchive(t, "testdata/format-1.zip")
 	originalSegments := listFiles(t, directory, "server-*/disk-0/logs/*/*.log")
 	processes := clustertest.Start(t, localcluster.Config{Directory: directory})
-	store := newClient(t, processes)
+	store := clustertest.OpenClient(t, processes.ClientConfig())
 	upgradeServer := func(index int) {
 		name := fmt.Sprint("server-", index)
 		logDirectory := filepath.Join(directory, name, "disk-0")

@@ -63,9 +63,7 @@ func testBlobStream(t *testing.T, c caller) {
 func TestBlobStreamIsAbortedWhenChainIsLost(t *testing.T) {
 	t.Parallel()
 	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1}))
-	store, err := client.New(c.ClientConfig())
-	testutil.RequireNoError(t, err)
-	defer store.Close()
+	store := clustertest.OpenClient(t, c.ClientConfig())
 	var lostChain int
 	for data := range slices.Chunk(clustertest.GenerateContent(largeObjectBytes), client.MaxBlobBytes) {
 		receipt, err := store.Append(t.Context(), "frames", data, client.Pinned())

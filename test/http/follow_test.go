@@ -83,9 +83,7 @@ func TestRevokedSubscriberGetsNoLaterRecord(t *testing.T) {
 	config := c.ClientConfig()
 	var tokenID string
 	config.Token, tokenID = c.IssueToken(t, access.RoleRead, "lab")
-	subscriber, err := client.New(config)
-	testutil.RequireNoError(t, err)
-	defer subscriber.Close()
+	subscriber := clustertest.OpenClient(t, config)
 	putObject := func(name string) {
 		_, err := c.Client.PutObject(ctx, name, strings.NewReader("content"))
 		testutil.RequireNoError(t, err)

@@ -26,9 +26,7 @@ func TestFramesOfARevokedTokenAreLines(t *testing.T) {
 	config := c.ClientConfig()
 	var tokenID string
 	config.Token, tokenID = c.IssueToken(t, access.RoleAppend, "lab/camera")
-	instrument, err := client.New(config)
-	testutil.RequireNoError(t, err)
-	defer instrument.Close()
+	instrument := clustertest.OpenClient(t, config)
 	acknowledgedCount := 0
 	stream, err := instrument.OpenStream(ctx, "lab/camera", client.StreamConfig{OnAcknowledgment: func(frames []client.Acknowledgment) error {
 		acknowledgedCount += len(frames)

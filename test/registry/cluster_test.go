@@ -21,14 +21,6 @@ import (
 
 var registryNames = []string{"registry-0", "registry-1", "registry-2"}
 
-func openClient(t *testing.T, config client.Config) *client.Client {
-	t.Helper()
-	store, err := client.New(config)
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { store.Close() })
-	return store
-}
-
 // checkAppendAndRead appends within the recovery timeout, reads the blob back, and returns its receipt.
 func checkAppendAndRead(t *testing.T, store *client.Client) client.Receipt {
 	t.Helper()
@@ -60,7 +52,7 @@ type loadedCluster struct {
 func runUnderLoad(t *testing.T, config localcluster.Config, injectFaults func(*loadedCluster)) {
 	config.Chains = 1
 	c := &loadedCluster{Cluster: clustertest.Start(t, config), t: t}
-	c.store = openClient(t, c.ClientConfig())
+	c.store = clustertest.OpenClient(t, c.ClientConfig())
 	c.registry = openRegistry(t, c.RegistryConfig())
 	var mutex sync.Mutex
 	var operations []history.Operation
@@ -75,7 +67,7 @@ func runUnderLoad(t *testing.T, config localcluster.Config, injectFaults func(*l
 	defer group.Wait()
 	defer stopLoad()
 	for index := range 3 {
-		recorded := c.recorder.Wrap(fmt.Sprint("client-", index), openClient(t, c.ClientConfig()))
+		recorded := c.recorder.Wrap(fmt.Sprint("client-", index), clustertest.OpenClient(t, c.ClientConfig()))
 		group.Go(func() { workload.Run(ctx, recorded) })
 	}
 

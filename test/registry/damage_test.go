@@ -109,9 +109,7 @@ func TestNodeWithADamagedParentReportsNoOldEpoch(t *testing.T) {
 func TestNodesThatDisagreeWithoutAMajorityReportIt(t *testing.T) {
 	t.Parallel()
 	const serverName = "damaged-server"
-	g := startNodeGroup(t, 3)
-	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
-	testutil.RequireNoError(t, err)
+	g := startGroupWithMap(t, serverName)
 	g.kill(2)
 	g.flipLastBit(0, serverName)
 	testutil.WaitUntil(t, "both nodes report the difference", func() error {
@@ -124,9 +122,7 @@ func TestNodesThatDisagreeWithoutAMajorityReportIt(t *testing.T) {
 
 func TestAnotherRegistryAtTheAddressOfANodeIsIgnored(t *testing.T) {
 	t.Parallel()
-	g := startNodeGroup(t, 3)
-	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: "a", Address: "host:1"}}}), callTimeout)
-	testutil.RequireNoError(t, err)
+	g := startGroupWithMap(t, "a")
 	g.kill(2)
 	emptyDirectory(t, g.formatDataPath(2))
 	command := g.buildCommand(2)
@@ -184,9 +180,7 @@ func TestNodeWithADamagedKeyIsBypassed(t *testing.T) {
 func TestDamagedMajorityCopiesTheIntactNode(t *testing.T) {
 	t.Parallel()
 	const serverName = "damaged-server"
-	g := startNodeGroup(t, 3)
-	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
-	testutil.RequireNoError(t, err)
+	g := startGroupWithMap(t, serverName)
 	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
 	g.flipLastBit(0, serverName)
 	g.flipLastBit(1, serverName)
@@ -223,9 +217,7 @@ func (g *nodeGroup) findLeader() (leaderIndex int) {
 func TestRestartedNodesDoNotCopyADamagedLeader(t *testing.T) {
 	t.Parallel()
 	const serverName = "damaged-server"
-	g := startNodeGroup(t, 3)
-	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
-	testutil.RequireNoError(t, err)
+	g := startGroupWithMap(t, serverName)
 	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
 	leaderIndex := g.findLeader()
 	g.flipLastBit(leaderIndex, serverName)
@@ -242,9 +234,7 @@ func TestRestartedNodesDoNotCopyADamagedLeader(t *testing.T) {
 func TestOnlyIntactNodePreservesItsDatabaseAcrossARestart(t *testing.T) {
 	t.Parallel()
 	const serverName = "damaged-server"
-	g := startNodeGroup(t, 3)
-	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
-	testutil.RequireNoError(t, err)
+	g := startGroupWithMap(t, serverName)
 	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
 	g.waitForDatabase(2, serverName)
 	g.kill(2)
@@ -262,4 +252,13 @@ func TestOnlyIntactNodePreservesItsDatabaseAcrossARestart(t *testing.T) {
 			t.Fatalf("the preserved database has %d bytes, expected the %d of the intact one; err=%v", len(actual), len(expected), err)
 		}
 	}
+}
+
+// startGroupWithMap returns three nodes whose cluster map has one server.
+func startGroupWithMap(t *testing.T, serverName string) *nodeGroup {
+	t.Helper()
+	g := startNodeGroup(t, 3)
+	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
+	testutil.RequireNoError(t, err)
+	return g
 }

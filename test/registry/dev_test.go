@@ -86,7 +86,7 @@ func TestDevStartsStopsAndReopens(t *testing.T) {
 		node.HTTPAddress != formatAddress(basePort+1) || len(node.DataDirectories) != 2 || file.Nodes[8].Kind != "registry" {
 		t.Fatalf("nodes = %+v", file.Nodes)
 	}
-	store := openClient(t, client.Config{Endpoints: file.Endpoints})
+	store := clustertest.OpenClient(t, client.Config{Endpoints: file.Endpoints})
 	receipt := checkAppendAndRead(t, store)
 	checkDevFails(t, "in use by another process", "--dir", directory)
 	stopDev(t, dev, file, syscall.SIGTERM)
@@ -104,7 +104,7 @@ func TestDevNodesRestartByCommand(t *testing.T) {
 	t.Parallel()
 	directory := newLoggedDirectory(t)
 	dev, file := startDev(t, directory, "--base-port", strconv.Itoa(reservePorts(t, 12)), "--chains", "1")
-	store := openClient(t, client.Config{Endpoints: file.Endpoints})
+	store := clustertest.OpenClient(t, client.Config{Endpoints: file.Endpoints})
 	receipt := checkAppendAndRead(t, store)
 	restartedPIDs := map[int]int{}
 	for _, index := range []int{0, 3} {

@@ -96,7 +96,7 @@ reserve = "8MiB"
 	_, err = registry.Initialize(cluster.NewMap("external", [][]cluster.Server{servers}), callTimeout)
 	testutil.RequireNoError(t, err)
 
-	store := openClient(t, client.Config{Endpoints: []string{servers[2].Address}})
+	store := clustertest.OpenClient(t, client.Config{Endpoints: []string{servers[2].Address}})
 	testutil.WaitUntil(t, "an append has 3 copies", func() error {
 		receipt, err := store.Append(context.Background(), "probe", []byte("probe"))
 		if err == nil && receipt.Copies != 3 {

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -22,7 +23,7 @@ type recordedWrite struct {
 // crashAfterWriteReceipt also replaces the same sector of the write's second block with zeros on every member.
 func (s *script) crashAfterWriteReceipt() recordedWrite {
 	s.Helper()
-	payload := string(generateBytes(0, 3*record.BlockBytes))
+	payload := string(testutil.GenerateBytes(0, 3*record.BlockBytes))
 	reservation := s.reserveRange(uint64(len(payload)))
 	s.sleep(settleDuration)
 	receipt := s.sendWrite(s.newWrite(record.KindWrite, reservation.File, reservation.Offset, payload)).expectReceipt()

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/storage/mark"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -141,7 +142,7 @@ func TestR11MarkedWriteThatIsTruncatedEverywhereIsNotUnwritten(t *testing.T) {
 func TestR11BatchesBeyondALostMarkedOneAreCopied(t *testing.T) {
 	t.Parallel()
 	runPerRole(t, runScriptWithMarks, func(s *script, holder *machine) {
-		blobs := s.crashAfterReceipts(generateBytes(1, record.BlockBytes), generateBytes(2, record.BlockBytes))
+		blobs := s.crashAfterReceipts(testutil.GenerateBytes(1, record.BlockBytes), testutil.GenerateBytes(2, record.BlockBytes))
 		for _, m := range s.listOthers(holder) {
 			blobs[0].removeBatch(m)
 		}
@@ -181,7 +182,7 @@ func TestR11BatchWithoutAMarkThatIsTornEverywhereEndsTheLog(t *testing.T) {
 	for name, tearCopy := range copyTears {
 		t.Run(name, func(t *testing.T) {
 			runScriptWithMarks(t, func(s *script) {
-				payload := string(generateBytes(0, 3*record.BlockBytes))
+				payload := string(testutil.GenerateBytes(0, 3*record.BlockBytes))
 				blob := unrecordedBlob{payload, locateNext(s.appendBlob("first"), payload), map[*machine]filePosition{}}
 				for _, m := range s.machines {
 					m.isMarkBlocked = true
@@ -315,7 +316,7 @@ func TestR12MarksStayUntilTheirSealIsFinal(t *testing.T) {
 func TestR12MarkOfAnotherLogIsIgnored(t *testing.T) {
 	t.Parallel()
 	runScriptWithMarks(t, func(s *script) {
-		s.appendBlob(string(generateBytes(0, record.BlockBytes)))
+		s.appendBlob(string(testutil.GenerateBytes(0, record.BlockBytes)))
 		earlier := s.a.disks.Content(s.a.listMarkFiles()[0])
 		s.restartAll()
 		next := locateNext(s.appendBlob("second epoch"), "absent")

@@ -4,7 +4,6 @@ package rules
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -31,12 +31,6 @@ type unrecordedBlob struct {
 type filePosition struct {
 	path   string
 	offset int64
-}
-
-func generateBytes(seed byte, length int) []byte {
-	data := make([]byte, length)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data) // It never fails.
-	return data
 }
 
 // removeCommitRecords truncates the log of m after the batch of lastPayload. A head of an earlier
@@ -74,7 +68,7 @@ func (s *script) crashAfterReceipts(payloads ...[]byte) (blobs []unrecordedBlob)
 
 func (s *script) crashAfterReceipt() unrecordedBlob {
 	s.Helper()
-	return s.crashAfterReceipts(generateBytes(0, 3*record.BlockBytes))[0]
+	return s.crashAfterReceipts(testutil.GenerateBytes(0, 3*record.BlockBytes))[0]
 }
 
 // flipBit damages the byte at payloadOffset on m.
@@ -154,7 +148,7 @@ func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		const length = 3 * record.BlockBytes
-		blobs := s.crashAfterReceipts(generateBytes(1, length), generateBytes(2, length), generateBytes(3, length))
+		blobs := s.crashAfterReceipts(testutil.GenerateBytes(1, length), testutil.GenerateBytes(2, length), testutil.GenerateBytes(3, length))
 		for index, m := range s.machines {
 			blobs[0].flipTwoBits(m, index*record.BlockBytes)
 			blobs[2].flipTwoBits(m, index*record.BlockBytes)
@@ -275,17 +269,17 @@ func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
 func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
 	t.Parallel()
 	const length = 3 * record.BlockBytes
-	sparse := slices.Concat(generateBytes(1, 2*record.BlockBytes), make([]byte, record.BlockBytes))
+	sparse := slices.Concat(testutil.GenerateBytes(1, 2*record.BlockBytes), make([]byte, record.BlockBytes))
 	for name, testCase := range map[string]struct {
 		payload []byte
 		offsets []int
 	}{
-		"two bits":                    {generateBytes(1, length), []int{record.BlockBytes, record.BlockBytes + 1000}},
+		"two bits":                    {testutil.GenerateBytes(1, length), []int{record.BlockBytes, record.BlockBytes + 1000}},
 		"two bits, then one in zeros": {sparse, []int{record.BlockBytes, record.BlockBytes + 1000, 2*record.BlockBytes + 1000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
-				blobs := s.crashAfterReceipts(testCase.payload, generateBytes(2, length))
+				blobs := s.crashAfterReceipts(testCase.payload, testutil.GenerateBytes(2, length))
 				for _, m := range s.machines {
 					for _, offset := range testCase.offsets {
 						blobs[0].flipBit(m, offset)
@@ -346,7 +340,7 @@ func TestR11BitThatIsFlippedEverywhereIsCorrected(t *testing.T) {
 func TestR11BitThatIsFlippedEverywhereInZerosIsCorrected(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		sparse := slices.Concat(generateBytes(1, markerBytes), make([]byte, 3*record.BlockBytes-markerBytes))
+		sparse := slices.Concat(testutil.GenerateBytes(1, markerBytes), make([]byte, 3*record.BlockBytes-markerBytes))
 		sparse[record.BlockBytes+1] = 0xff
 		blob := s.crashAfterReceipts(sparse)[0]
 		for _, m := range s.machines {
@@ -393,7 +387,7 @@ func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
 			runScript(t, func(s *script) {
 				s.c.kill()
 				s.waitForMembers(s.a, s.b)
-				payload := string(generateBytes(0, 3*record.BlockBytes))
+				payload := string(testutil.GenerateBytes(0, 3*record.BlockBytes))
 				next := locateNext(s.appendBlob("first"), payload)
 				s.b.isSyncBlocked = true
 				s.sendWrite(s.newAppend(payload)).expectPending()
@@ -427,7 +421,7 @@ func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
 var copyTears = map[string]func(blob unrecordedBlob, m *machine, index int){
 	"zeros": func(b unrecordedBlob, m *machine, _ int) { b.replaceSector(m, 5000, make([]byte, sectorBytes)) },
 	"stale bytes": func(b unrecordedBlob, m *machine, index int) {
-		b.replaceSector(m, 5000, generateBytes(byte(10+index), sectorBytes))
+		b.replaceSector(m, 5000, testutil.GenerateBytes(byte(10+index), sectorBytes))
 	},
 	"header": func(b unrecordedBlob, m *machine, index int) {
 		b.replaceSector(m, 0, bytes.Repeat([]byte{byte(index)}, sectorBytes))
@@ -484,7 +478,7 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 func TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		payload := string(generateBytes(0, 3*record.BlockBytes))
+		payload := string(testutil.GenerateBytes(0, 3*record.BlockBytes))
 		blob := unrecordedBlob{payload, s.sendWrite(s.newAppend(payload)).expectReceipt(), map[*machine]filePosition{}}
 		s.b.kill()
 		s.c.kill()

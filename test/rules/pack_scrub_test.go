@@ -70,12 +70,7 @@ func TestVerificationRepairsSubstitutes(t *testing.T) {
 			runScript(t, func(s *script) {
 				s.addArchiveDisks(testPackBytes, s.machines...)
 				padding := strings.Repeat(".", 3*pack.BlockBytes)
-				// A pack sorts its runs by name, and ends with the objects.
-				for _, prefix := range []string{"a", "b"} {
-					w := s.newAppend("blob of " + prefix + padding)
-					w.Name = prefix
-					s.sendWrite(w).expectReceipt()
-				}
+				s.appendFirstRuns(padding)
 				s.sendWrite(s.newWrite(record.KindObject, "object", 0, "the manifest")).expectReceipt()
 				s.sendWrite(s.newWrite(record.KindObject, "padding", 0, padding)).expectReceipt()
 				destroyBlocks := func(m *machine) {

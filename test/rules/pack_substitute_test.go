@@ -24,12 +24,7 @@ func TestRecordsThatOnlyACatalogLocatesOutlastARebuild(t *testing.T) {
 			runScript(t, func(s *script) {
 				s.addArchiveDisks(testPackBytes, s.machines...)
 				padding := strings.Repeat(".", 3*pack.BlockBytes)
-				// A pack sorts its runs by name, and ends with the objects.
-				for _, prefix := range []string{"a", "b"} {
-					w := s.newAppend("blob of " + prefix + padding)
-					w.Name = prefix
-					s.sendWrite(w).expectReceipt()
-				}
+				s.appendFirstRuns(padding)
 				keyed := s.newKeyedAppend("key", "keyed content")
 				keyed.Name = "c"
 				expected := s.sendWrite(keyed).expectReceipt()
@@ -75,5 +70,15 @@ func TestRecordsThatOnlyACatalogLocatesOutlastARebuild(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// appendFirstRuns appends a blob that ends with padding to each of the prefixes a and b.
+func (s *script) appendFirstRuns(padding string) {
+	// A pack sorts its runs by name, and ends with the objects.
+	for _, prefix := range []string{"a", "b"} {
+		w := s.newAppend("blob of " + prefix + padding)
+		w.Name = prefix
+		s.sendWrite(w).expectReceipt()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
@@ -116,9 +117,7 @@ func testRolesAndScopes(t *testing.T, admin caller, bucket string) {
 func testUploadStateNeedsAdmin(t *testing.T, admin caller, bucket string) {
 	config := admin.cluster.ClientConfig()
 	_, config.Token, _ = admin.withToken(t, access.RoleAppend, 0)
-	writer, err := client.New(config)
-	testutil.RequireNoError(t, err)
-	defer writer.Close()
+	writer := clustertest.OpenClient(t, config)
 	_, id, _ := strings.Cut(admin.createUpload(t, bucket+"/a"), "=")
 	if _, err := writer.PutObject(t.Context(), ".chainstore/uploads/"+id+"/parts/00001.0", strings.NewReader("{}")); !errors.Is(err, client.ErrPermissionDenied) {
 		t.Errorf("error = %v, expected ErrPermissionDenied", err)

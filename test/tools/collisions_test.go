@@ -111,9 +111,7 @@ func TestGetTreeNeverReplacesCollidingName(t *testing.T) {
 	for name, content := range objects {
 		cluster.PutObject(t, "run/"+name, []byte(content))
 	}
-	store, err := client.New(cluster.ClientConfig())
-	testutil.RequireNoError(t, err)
-	defer store.Close()
+	store := clustertest.OpenClient(t, cluster.ClientConfig())
 
 	for _, hasLinks := range []bool{true, false} {
 		t.Run(fmt.Sprint("links=", hasLinks), func(t *testing.T) {

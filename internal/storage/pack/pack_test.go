@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 const sampleStart = 5 * batch.Alignment
@@ -288,14 +289,6 @@ func TestPackEndsAtTheFirstBatchThatReachesItsWindowEnd(t *testing.T) {
 	}
 }
 
-func measureHeapBytes() int {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.GC() // The second collection empties the pools of buffers.
-	runtime.ReadMemStats(&statistics)
-	return int(statistics.HeapAlloc)
-}
-
 func TestFullBuilderStaysNearItsMemoryEstimate(t *testing.T) {
 	testCases := map[string]func(*generator) batch.Item{
 		"appends": func(g *generator) batch.Item { return g.newItem(record.KindAppend, 1) },
@@ -308,7 +301,7 @@ func TestFullBuilderStaysNearItsMemoryEstimate(t *testing.T) {
 	}
 	for name, newItem := range testCases {
 		t.Run(name, func(t *testing.T) {
-			g, initialBytes, builder := newGenerator(1, 450), measureHeapBytes(), NewBuilder(sampleLog, sampleStart)
+			g, initialBytes, builder := newGenerator(1, 450), testutil.MeasureHeapBytes(), NewBuilder(sampleLog, sampleStart)
 			for items := make([]batch.Item, 100); !builder.IsFull(1 << 40); {
 				for position := range items {
 					items[position] = newItem(g)
@@ -318,7 +311,7 @@ func TestFullBuilderStaysNearItsMemoryEstimate(t *testing.T) {
 				}
 			}
 			layout := builder.Finish()
-			actual := measureHeapBytes() - initialBytes
+			actual := testutil.MeasureHeapBytes() - initialBytes
 			t.Logf("%d records in %d bytes", builder.runs.RecordCount(), actual)
 			if limit := MaxIndexBytes * 5 / 4; actual > limit {
 				t.Errorf("heap bytes = %d, expected at most %d", actual, limit)

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 )
 
@@ -116,4 +117,15 @@ func LogNodeOutput(t testing.TB, directory string) {
 	for _, path := range paths[:min(len(paths), logNodeCount)] {
 		t.Logf("end of %s:\n%s", filepath.Base(path), localcluster.ReadLogTail(path, logLineCount))
 	}
+}
+
+// OpenClient returns a client that is closed when the test ends.
+func OpenClient(t testing.TB, config client.Config) *client.Client {
+	t.Helper()
+	store, err := client.New(config)
+	if err != nil {
+		t.Fatalf("create client: %v", err)
+	}
+	t.Cleanup(func() { store.Close() })
+	return store
 }

@@ -31,12 +31,7 @@ type HTTPCluster struct {
 func StartHTTP(t testing.TB, config localcluster.Config) *HTTPCluster {
 	t.Helper()
 	c := &HTTPCluster{Cluster: Start(t, config)}
-	var err error
-	if c.Client, err = client.New(c.ClientConfig()); err != nil {
-		t.Fatalf("create client: %v", err)
-	}
-	t.Cleanup(func() { c.Client.Close() })
-
+	c.Client = OpenClient(t, c.ClientConfig())
 	c.WaitForRecovery(t)
 	c.ServerName = c.fetchChains(t)[0].Members[0].Name
 	nodes := c.Nodes()

@@ -16,10 +16,7 @@ func drawArchiveProfile(s *scheduler.Scheduler) profile {
 	p.chainCount = 1
 	p.archiveDiskCount = pick(s, 1, 2, 3)
 	p.packBytes = pick[uint64](s, 16, 48) << 10
-	p.hasUpgrade = false
-	p.isBenign = false
-	p.hasOnlyBackgroundFaults = false
-	p.hasSpare = false
+	p.disableSpecialModes()
 	p.hasRollback = false
 	p.isLossy = true
 	p.meanFaultGap = 200 * time.Millisecond
@@ -70,4 +67,12 @@ func TestSeedsWithLongHangsOfAnArchiveDisk(t *testing.T) {
 		p.maxHoldDuration = time.Minute
 		return p
 	}, *seedCount/40, []string{"log: disk failed"})
+}
+
+// disableSpecialModes keeps the profile's own faults from being replaced or combined with an upgrade or a spare.
+func (p *profile) disableSpecialModes() {
+	p.hasUpgrade = false
+	p.isBenign = false
+	p.hasOnlyBackgroundFaults = false
+	p.hasSpare = false
 }

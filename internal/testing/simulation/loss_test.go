@@ -14,10 +14,7 @@ import (
 func drawLossProfile(s *scheduler.Scheduler) profile {
 	p := drawProfile(s)
 	p.chainCount = 1
-	p.hasUpgrade = false
-	p.isBenign = false
-	p.hasOnlyBackgroundFaults = false
-	p.hasSpare = false
+	p.disableSpecialModes()
 	p.hasRollback = false
 	p.isLossy = true
 	p.losesABlock = true

@@ -15,10 +15,7 @@ import (
 func drawRollbackProfile(s *scheduler.Scheduler) profile {
 	p := drawProfile(s)
 	p.chainCount = 2
-	p.hasUpgrade = false
-	p.isBenign = false
-	p.hasOnlyBackgroundFaults = false
-	p.hasSpare = false
+	p.disableSpecialModes()
 	p.isLossy = false
 	p.hasRollback = true
 	p.faultDuration = 25 * time.Second

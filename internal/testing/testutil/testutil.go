@@ -4,6 +4,8 @@ package testutil
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -39,4 +41,20 @@ func WaitUntilTrue(t testing.TB, description string, isTrue func() bool) {
 		}
 		return nil
 	})
+}
+
+// MeasureHeapBytes returns the size of the live heap.
+func MeasureHeapBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties the pools of buffers.
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// GenerateBytes returns incompressible bytes that depend only on seed.
+func GenerateBytes(seed byte, sizeBytes int) []byte {
+	data := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data) // It never fails.
+	return data
 }

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -163,14 +161,7 @@ func TestPacingEnds(t *testing.T) {
 }
 
 func TestServerPacesOnlyConnectionsThatRead(t *testing.T) {
-	listener, err := platform.TCP{}.Listen("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	address := listener.(interface{ Addr() net.Addr }).Addr().String()
-	server := NewServer(platform.System{}, slog.New(slog.DiscardHandler))
-	go func() { _ = server.Serve(listener, nil, func(platform.Conn) Session { return emptyReplySession{} }) }()
+	server, address := startEmptyReplyServer(t, nil)
 	expectSocketCount := func(expected int) {
 		t.Helper()
 		c := server.Congestion

@@ -18,17 +18,23 @@ type emptyReplySession struct{}
 func (emptyReplySession) Screen(Header) (bool, error) { return false, nil }
 func (emptyReplySession) Handle(request *Request)     { request.Reply(nil, nil) }
 
-func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
+func startEmptyReplyServer(t *testing.T, descriptors *semaphore.Weighted) (server *Server, address string) {
+	t.Helper()
 	listener, err := platform.TCP{}.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	address := listener.(interface{ Addr() net.Addr }).Addr().String()
-	server := NewServer(platform.System{}, slog.New(slog.DiscardHandler))
+	t.Cleanup(func() { listener.Close() })
+	address = listener.(interface{ Addr() net.Addr }).Addr().String()
+	server = NewServer(platform.System{}, slog.New(slog.DiscardHandler))
 	go func() {
-		_ = server.Serve(listener, semaphore.NewWeighted(1), func(platform.Conn) Session { return emptyReplySession{} })
+		_ = server.Serve(listener, descriptors, func(platform.Conn) Session { return emptyReplySession{} })
 	}()
+	return server, address
+}
+
+func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
+	_, address := startEmptyReplyServer(t, semaphore.NewWeighted(1))
 
 	for _, step := range []struct {
 		requestType protocol.Type
