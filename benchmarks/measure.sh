@@ -10,16 +10,10 @@ set -euo pipefail
 binary=$1 chain_count=$3 seconds=$4 base_port=${BASE_PORT:-7100} process_count=${PROCESS_COUNT:-1}
 read -ra dev_flags <<<"${DEV_FLAGS:-}"
 read -ra reader_flags <<<"${READER_FLAGS:-}"
-directory=$(mktemp -d -p "$2")
+source "$(dirname "$0")/start-cluster.sh"
+start_cluster "$2" --chains "$chain_count" "${dev_flags[@]}"
 shift 4
-
-"$binary" dev --dir "$directory" --chains "$chain_count" --base-port "$base_port" "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
-cluster_pid=$! bench_pids=()
-trap 'kill "$cluster_pid" "${bench_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
-until [[ -f $directory/cluster.json ]]; do
-  kill -0 "$cluster_pid"
-  sleep 0.1
-done
+bench_pids=()
 mapfile -t server_directories < <(jq -r '.nodes[] | select(.kind == "server") | "/proc/\(.pid)"' "$directory/cluster.json")
 
 # Prints the servers' CPU ticks and the bytes that they wrote to and read from block devices.
@@ -52,7 +46,6 @@ sleep "$seconds"
 read -r end_ticks end_bytes end_read_bytes < <(print_counters)
 exit_code=0
 for pid in "${bench_pids[@]}"; do wait "$pid" || exit_code=$?; done
-bench_pids=()
 
 peak_kib=$(awk '$1 == "VmHWM:" && $2 > peak { peak = $2 } END { print peak }' "${server_directories[@]/%//status}")
 jq -rs --argjson cpu_us $(((end_ticks - start_ticks) * 1000000 / $(getconf CLK_TCK))) --argjson bytes $((end_bytes - start_bytes)) \

@@ -21,14 +21,8 @@ if [[ triple-rate =~ $case_pattern ]]; then measure_case triple-rate $((seconds 
 if [[ 19000-connections =~ $case_pattern ]]; then PROCESS_COUNT=4 measure_case 19000-connections "$seconds" --connections 4750; fi
 [[ quiet-token =~ $case_pattern ]] || exit 0
 
-directory=$(mktemp -d -p "$parent_directory")
-"$binary" dev --dir "$directory" --chains 1 --secure --base-port "$base_port" >"$directory/dev.log" 2>&1 &
-cluster_pid=$!
-trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
-until [[ -f $directory/cluster.json ]]; do
-  kill -0 "$cluster_pid"
-  sleep 0.1
-done
+source "$(dirname "$0")/start-cluster.sh"
+start_cluster "$parent_directory" --chains 1 --secure
 export CHAINSTORE_CA_FILE=$directory/authority/ca.crt CHAINSTORE_ENDPOINTS=127.0.0.1:$base_port
 for lab in quiet flood; do
   "$binary" admin token create "$directory/$lab.token" --deployment "$directory" --role read-append --scope "$lab" >/dev/null

@@ -6,19 +6,13 @@
 # and PYTHON, an interpreter with the package chainstore, NumPy and s3fs, which adds the cases python-*.
 set -euo pipefail
 binary=$1 parent=$2 case_pattern=${3:-.} base_port=${BASE_PORT:-7100} gigabytes=${GIGABYTES:-16}
+source "$(dirname "$0")/start-cluster.sh"
 TIMEFORMAT='%R %U %S'
 
 # Usage: run_case NAME COMMAND...
 run_case() (
   [[ $1 =~ $case_pattern ]] || exit 0
-  directory=$(mktemp -d -p "$parent")
-  "$binary" dev --dir "$directory" --chains "${CHAINS:-4}" --base-port "$base_port" --secure ${PYTHON:+--s3} >"$directory/dev.log" 2>&1 &
-  cluster_pid=$!
-  trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
-  until [[ -f $directory/cluster.json ]]; do
-    kill -0 "$cluster_pid"
-    sleep 0.1
-  done
+  start_cluster "$parent" --chains "${CHAINS:-4}" --secure ${PYTHON:+--s3}
   CHAINSTORE_ENDPOINTS=$(jq -r '.endpoints | join(",")' "$directory/cluster.json")
   export CHAINSTORE_ENDPOINTS CHAINSTORE_CA_FILE=$directory/authority/ca.crt CHAINSTORE_TOKEN_FILE=$directory/admin.token
   printf '%s: ' "$1"
