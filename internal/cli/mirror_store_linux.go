@@ -48,7 +48,7 @@ func (f *storeFlags) openBucket() (objectstore.Store, error) {
 	value, err := credentials.NewFileAWSCredentials(f.S3CredentialsFile, "default").GetWithContext(nil)
 	if err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" || value.SessionToken != "" {
 		return nil, protocol.Errorf(protocol.InvalidArgument,
-			"--s3-credentials-file: %s needs a section [default] with aws_access_key_id and aws_secret_access_key, and no session token", f.S3CredentialsFile)
+			"--s3-credentials-file: %s needs a section [default] with aws_access_key_id and aws_secret_access_key, and no session token, in UTF-8", f.S3CredentialsFile)
 	}
 	return objectstore.NewS3(objectstore.S3Config{
 		Location: f.Store, Endpoint: f.S3Endpoint, Region: f.S3Region, AccessKeyID: value.AccessKeyID, SecretAccessKey: value.SecretAccessKey,
