@@ -138,3 +138,22 @@ func TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval(t *testing.T) {
 		}
 	})
 }
+
+func TestAppendFindsTheOnlyChainThatIsNotPaused(t *testing.T) {
+	const chainCount, maxLatency = 20, 30 * time.Second
+	for _, rank := range []int{4, 10, 19} {
+		runMockWithLoad(t, chainCount, func(m *mockCluster, c *Client) {
+			c.timeout = time.Minute
+			m.warmUp(c)
+			expected := m.rankChains()[rank]
+			for id, chain := range m.chains {
+				for _, s := range chain.servers {
+					s.process.SetPaused(id != expected)
+				}
+			}
+			if actual, latency := m.appendText(c, "camera", "frame"); actual != expected || latency > maxLatency {
+				t.Errorf("rank=%d: chain=%d latency=%v, expected chain %d within %v", rank, actual, latency, expected, maxLatency)
+			}
+		})
+	}
+}

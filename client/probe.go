@@ -60,6 +60,8 @@ type probeState struct {
 	load *protocol.Load
 	// stallTime is when the head began to report a stall, or zero. A receipt resets it.
 	stallTime, receiptTime time.Time
+	// silenceStart is the send time of the first of consecutive probes that have timed out, or zero. A receipt resets it.
+	silenceStart time.Time
 	// watchers are notified when pending ends.
 	watchers []platform.Signal
 }
@@ -71,6 +73,8 @@ type suspicion struct {
 	since time.Time
 	// isSilent is false if the server answers and reports a stall.
 	isSilent bool
+	// earlierSilence is how long earlier probes had gone unanswered at since. Each timeout starts a new suspicion.
+	earlierSilence time.Duration
 }
 
 func (s suspicion) isZero() bool { return s.since.IsZero() }
@@ -212,6 +216,11 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall)
 	state.hasFailed = err != nil
 	state.isInconclusive = isTimeout(err) || isLocalFailure(err)
 	state.load = response.Load
+	if !isTimeout(err) {
+		state.silenceStart = time.Time{}
+	} else if state.silenceStart.IsZero() {
+		state.silenceStart = call.sendTime
+	}
 	if err == nil {
 		r.timers[serverRole].ObserveSilence(now.Sub(quietStart))
 	}
@@ -269,7 +278,11 @@ func (r *router) assessServer(chain *chainView, serverRole role, address string,
 		quietStart := findQuietStart(probe)
 		recheckTime = quietStart.Add(r.timers[serverRole].SilenceTimeout() + allowance)
 		if !now.Before(recheckTime) && !probe.IsDone() {
-			return suspicion{since: quietStart, isSilent: true}, time.Time{}
+			found = suspicion{since: quietStart, isSilent: true}
+			if !state.silenceStart.IsZero() {
+				found.earlierSilence = quietStart.Sub(state.silenceStart).Abs()
+			}
+			return found, time.Time{}
 		}
 	}
 	if now.Sub(state.answerTime) < 2*r.maxProbeDelay {

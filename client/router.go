@@ -244,6 +244,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 		chain.load.avoidance = avoidance{}
 	}
 	chain.load.probes[roleHead].stallTime = time.Time{}
+	chain.load.probes[roleHead].silenceStart = time.Time{}
 	chain.load.probes[roleHead].receiptTime = now
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	// A backlog spreads over the chains by itself. Moves would only lengthen the interval until

@@ -19,22 +19,25 @@ const (
 	searchInterval      = 1500 * time.Millisecond
 )
 
-// searchScope is what one call of findAlternative examines: the ranks from startRank to before endRank, of which at most probeLimit may still take writes.
+// searchScope is what one call of findAlternative examines: rankCount ranks from startRank, modulo
+// the length of the ranking. It ends at probeLimit chains that may still take writes.
 type searchScope struct {
-	startRank, endRank, probeLimit int
+	startRank, rankCount, probeLimit int
 }
 
 // selectScope also returns when the scope grows. The caller holds mutex.
-func (r *router) selectScope(ranking []uint32, suspicionStart, now time.Time) (scope searchScope, growthTime time.Time) {
+func (r *router) selectScope(ranking []uint32, suspected suspicion, now time.Time) (scope searchScope, growthTime time.Time) {
 	if o := &r.outage; o.isActive() {
 		if o.searchedChain != nil {
-			rank := slices.Index(ranking, o.searchedChain.id)
-			scope = searchScope{max(rank, 0), rank + 1, 1}
+			if rank := slices.Index(ranking, o.searchedChain.id); rank >= 0 {
+				scope = searchScope{rank, 1, 1}
+			}
 		}
 		return scope, now.Add(recheckInterval)
 	}
-	scope = searchScope{0, len(ranking), 1 + int(now.Sub(suspicionStart)/searchInterval)}
-	growthTime = suspicionStart.Add(secondProbeMultiple * r.timers[roleHead].SilenceTimeout())
+	// A search continues where that of the earlier suspicions ended. Otherwise a few silent chains would hide all later ones.
+	scope = searchScope{int(suspected.earlierSilence / searchInterval), len(ranking), 1 + int(now.Sub(suspected.since)/searchInterval)}
+	growthTime = suspected.since.Add(secondProbeMultiple * r.timers[roleHead].SilenceTimeout())
 	if !now.Before(growthTime) {
 		scope.probeLimit++
 		growthTime = now.Add(recheckInterval)
@@ -61,9 +64,10 @@ func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time
 	}
 	suspicionStart := suspected.since
 	age := now.Sub(suspicionStart)
-	scope, retryTime := r.selectScope(ranking, suspicionStart, now)
+	scope, retryTime := r.selectScope(ranking, suspected, now)
 	var unusable []*chainView
-	for index := scope.startRank; index < scope.endRank && scope.probeLimit > 0; index++ {
+	for offset := 0; offset < scope.rankCount && scope.probeLimit > 0; offset++ {
+		index := (scope.startRank + offset) % len(ranking)
 		chain := r.topology.findChain(ranking[index])
 		if isExcluded(index) {
 			continue

@@ -76,6 +76,9 @@ var _ = registerMutants([]mutant{
 	{"P5", "The search of an outage ignores a late answer", testID{"client", "TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval"}, []edit{
 		{"../client/probe.go", "r.outage.recordProbe(chain)", ""},
 	}},
+	{"P5", "The search starts at the first chain after each timeout", testID{"client", "TestAppendFindsTheOnlyChainThatIsNotPaused"}, []edit{
+		{"../client/search.go", "int(suspected.earlierSilence / searchInterval)", "0"},
+	}},
 	{"P5", "A refused dial marks a write as a retry", testID{"client", "TestRefusedDialDoesNotMarkAPinnedAppendAsARetry"}, []edit{
 		{"../client/errors.go", "if isDialFailure(err) || platform.IsCertificateError(err) {", "if platform.IsCertificateError(err) {"},
 	}},
