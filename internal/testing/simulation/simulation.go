@@ -225,6 +225,9 @@ func (s *simulation) recordOperation(operation history.Operation) {
 // checkHistory returns the violations in the clients' history. An incomplete one
 // lacks the writes in flight, so only omissions and stale answers are certain in it.
 func (s *simulation) checkHistory(isComplete bool) error {
+	if err := s.checkLossFlags(); err != nil {
+		return err
+	}
 	report := history.Check(s.translateMarkedLosses(s.translateWaivedLosses()), 0)
 	reported := history.Report{}
 	for outcome, count := range report.Outcomes {

@@ -81,6 +81,16 @@ func (s *simulation) translateWaivedLosses() []history.Operation {
 	return operations
 }
 
+// checkLossFlags fails if an answer has has_unidentified_loss although the run has lost nothing. The history checker accepts that flag.
+func (s *simulation) checkLossFlags() error {
+	hasLoss := func(c cluster.Chain) bool { return len(c.LostRanges) > 0 || len(c.WaivedEpochs) > 0 || c.Gap != nil }
+	index := slices.IndexFunc(s.operations, func(o history.Operation) bool { return o.HasUnidentifiedLoss })
+	if index < 0 || len(s.monitor.destroyedBatches) > 0 || slices.ContainsFunc(s.registry.clusterMap.Chains, hasLoss) {
+		return nil
+	}
+	return fmt.Errorf("R8: no batch was destroyed and no loss declared, but an answer reports an unidentified loss: %v", &s.operations[index])
+}
+
 // checkEmptiedMembers fails if seal, which is that of sealed, lists a member as emptied that still has all its log disks.
 // A waiver would hide that error.
 func (s *simulation) checkEmptiedMembers(seal cluster.Seal, sealed *cluster.Projection) error {
