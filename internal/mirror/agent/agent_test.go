@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,7 @@ const serverAddress = "a:1"
 func newMockSession(t *testing.T, handler servertest.Handler) *session {
 	config := Config{Runtime: platform.System{}, Logger: servertest.Logger}
 	servers, client := newServerPool(config), servertest.Connect(t, handler)
-	servers.clients[serverAddress] = [laneCount]*transport.Client{laneControl: client, laneChunks: client, lanePacks: client}
+	servers.clients[serverAddress] = [laneCount]*transport.Client(slices.Repeat([]*transport.Client{client}, int(laneCount)))
 	s := newSession(config, servers, cluster.NewMap(servertest.ClusterID, [][]cluster.Server{{{Name: "a", Address: serverAddress}}}))
 	t.Cleanup(s.close)
 	return s
