@@ -155,3 +155,56 @@ These accept more than before, with a reason:
 
 The reader itself wrote the cases of keys, subscribers and waived streams after a marked loss, so those have had no second reader. It also added `TestSeedsWithALostMarkedBatch`, whose fault found [lost-part-1](bugs/lost-part-1.md).
 The script of K25 is skipped, not failed, if its setup fails. The other changes are as strict: they follow a signature or moved code.
+
+## The whole difference from 2f5e6884
+
+A model that wrote none of the product read every changed line of the tests, checkers, scenarios, scripts, mutants and CI scripts that existed at 2f5e6884, and the history checker.
+It also read the simulation's checks of marks and restores, and the changes of code and tests from ce54bec6 to 25c85664, apart from mutants, benchmarks and reverted prototypes.
+It found no way in those to lose data or answer wrongly. Verdicts are from reading, unless a run is stated.
+It did not read the other test files that were added between 2f5e6884 and ce54bec6, or the bodies of deleted scripts. It ran no mutant.
+
+Of 1,475 test functions, 27 no longer have their name. Each has a successor, or left with its mechanism: the scopes and versions of waivers, the reservations of `sync`, the limit of io_uring to one disk,
+or the code for releases before 2f5e6884. The gate runs all others. The mutants moved to `.ci/run-extended`. Seven are gone: three for old servers, three for the old R7, and one for stripes.
+
+### Restored or narrowed
+
+| Test | What had happened | Now |
+| --- | --- | --- |
+| Simulation, after a lost marked batch | Any operation could get `data_lost` until 15 s after the declaration, and with the flag at any time. A read could get it at any time without the flag | A reservation or a plain append may not, unless it repeats a lost record. After those 15 s, only the lost records and flagged byte ranges may |
+| Simulation, the repeated waiver after a restore | Any mirrored batch in a declared range allowed it | Only one that was uploaded after the waivers began. None of 600 new seeds reached that case |
+| Simulation, `has_unidentified_loss` | The history checker accepted the flag without a loss | A run that has destroyed no batch and declared no loss fails if an answer has it |
+| `TestSuccessorThatReconnectsInMidBatchGetsAllOfIt` | It had lost its check of the durable offset | It checks that again, and that none precedes the last piece |
+| `TestEarlierReleaseCannotUndoRevocations` | No test still sent the heartbeat or the seal of an older server | It expects the refusal of both |
+| [K25](bugs/K25.md) | Its script was skipped if its setup failed | That is a failure. It was not run, since it needs over 20 GB |
+
+The product passed all that ran: the default seeds, 1,080 new ones of the profiles with a lost marked batch, and 600 of restores.
+Of 1,000 new seeds of `TestSeeds`, 9260200387 failed an unchanged check: two retries of a key took 15.9 and 20.5 s on hard archive disks. It resembles [seed-7](bugs/seed-7.md), and was not diagnosed.
+
+### Still weaker than at 2f5e6884
+
+The sections above have the cases that follow from waivers, runs, old logs and the new R7. The others are:
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| Simulation, and one script of R11 | A destroyed, unacknowledged batch below a mark may read `data_lost`, and proofs of absence may wait for its declaration. The simulation allows that wait whether or not the header is lost | The [mark's accepted cost](persist-mark.md). Every receipt is read back |
+| Simulation, streams | A part of such a batch may be stored again. Without a spool, a read may end there, after every acknowledged frame | [lost-part-1](bugs/lost-part-1.md) |
+| Simulation, restores | A write to a lost range may get `written` if the range then reads as its receipt. A gap's length counts as a watermark | The first is P2. The check of each upload covers the second |
+| Simulation, R17 | A task may delete the segment whose directory sync has failed for it. With several log disks, it is identified by its parent | [That segment was never held](bugs/seed-unnamed-segment.md) |
+| Simulation, the end of a pack | Anywhere in a declared range | [seed-21](bugs/seed-21.md) |
+| `TestTwoOfThreeKilledMembersRestart` | A pinned probe is replaced after 2 s | [ci-31](bugs/ci-31.md). The old probe met the open bug reply-1 |
+| `TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved` | With marks the member may stay, if no gap between receipts exceeds P5 | No receipt then waits for the second batch |
+| `TestHeldWriteIsSentOnceAndHeldReadToTwoMembers`, `TestAppendMovesAndReturns` | A held read is sent twice. An idle connection closes after 40 s | [Reads avoid a stalled tail](member-reads.md), and [connections stay open](recovery-storm.md) |
+| `TestP5MemberWithoutDirectStreamsDelaysNoCommit` | A refused stream may be requested again | Only releases before 2f5e6884 refused one |
+| Scenarios `overload full-queue` and `pause-near-timeout`, and the drawn fault durations | The first sets the old failure timeout of 5 s. The second pauses around 3 s, and the third has one more class there | [The default is 3 s](failure-timeout.md) |
+| K17, K19, upload-7, audit2-2 | They have no script | They are limits in the manual |
+
+### Two waits in the tests of storage
+
+Both causes are confirmed by runs. Without its `synctest.Wait`, `TestReadCachedReturnsOnlyVisibleVerifiedBytes` often has over 2% misses.
+`TestListingsNeedOnlyTheCatalog` did not fail in 507 runs without its wait, and a first trace showed no read at 1 s, so that cause looked wrong.
+But a disk's monitor reads the identity file every 250 ms while the disk is active, and in about 2,800 runs it made a fourth read 4 times, at the instant at which the test resumes.
+
+### Promises
+
+The text of P1 to P5 is unchanged, and no rule of 2f5e6884 was lost. R1, R4, R7, R8, R11, R15 and R19 changed as the designs of marks, streams, member reads, waivers and versions require.
+R30 is narrower than its design: a late copy is compared only with the last 16,384 parts. The manual was corrected where it overstated R16, and where it understated what a waiver and a lost header cost.
