@@ -397,3 +397,10 @@ The head's outgoing link carries every payload, its padding and the receipts, wh
 
 **333 chains with 20,000 clients failed twice.** The servers took 17 GB and their files 11 GB. With five `bench` processes of 4,000 connections, the kernel killed some for lack of memory, and the others timed out in their first append.
 Each client has its own copy of the cluster map. A second attempt started the processes 12 s apart, and the machine stopped answering.
+
+## Questions for the final code
+
+The client's search for another chain was rewritten, and the head copies several batches at once. One machine cannot carry 1,000 servers with 20,000 clients, and has no real power loss.
+
+1. Do the receipts and P5 still hold with 1,000 servers through power losses everywhere?
+2. What do the main job and the peak cost on 20 chains now?
