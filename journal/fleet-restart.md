@@ -49,7 +49,7 @@ An answer that arrives after the search has advanced returns it to that chain. T
 | The map is refreshed every 6 s instead of 3 s while a chain is silent | 171 to 176 | 5 | Up to 8 |
 
 The refresh alone had met the limit at 98c35a34. Its schedule made a default seed meet [lost-part-1](bugs/lost-part-1.md), so it was reverted until that was fixed.
-It costs up to 3 s more to find a chain whose servers were all replaced. [outage-1](bugs/outage-1.md) is unchanged: the dials that were saved only meet the limit. Neither change ran on separate machines.
+It costs up to 3 s more to find a chain whose servers were all replaced. [outage-1](bugs/outage-1.md) is unchanged: the dials that were saved only meet the limit. Both ran on separate machines [at 25c85664](scale.md#questions-for-the-final-code).
 
 Walking the whole ranking in each call, with only the probes paced, would need no position. It was not built: 10,000 waiting appends on a machine would examine 333 chains ten times a second.
 

@@ -396,7 +396,7 @@ The head's outgoing link carries every payload, its padding and the receipts, wh
 1.14 s without moves for congestion, and 2.07 s with earlier moves, in one run each. Those moves may be worth deleting. A first attempt was void, because tmpfs filled.
 
 **333 chains with 20,000 clients failed twice.** The servers took 17 GB and their files 11 GB. With five `bench` processes of 4,000 connections, the kernel killed some for lack of memory, and the others timed out in their first append.
-Each client has its own copy of the cluster map. A second attempt started the processes 12 s apart, and the machine stopped answering.
+A second attempt started the processes 12 s apart, and the machine stopped answering.
 
 ## Questions for the final code
 
@@ -404,3 +404,20 @@ The client's search for another chain was rewritten, and the head copies several
 
 1. Do the receipts and P5 still hold with 1,000 servers through power losses everywhere?
 2. What do the main job and the peak cost on 20 chains now?
+
+**1,000 servers at 25c85664.** The load machines had 4 cores. Each of three power losses hit all 111 server machines, whose processors were 77% busy in the median. No append failed, and all 2,664,000 were read back.
+
+| From the first machine's loss to the last one's restart | From there to the last late receipt, at most | Longest append |
+| --- | --- | --- |
+| 5.7 s | 10.3 s | 15 s |
+| 5.8 s | **17.2 s**, and at least 16.2 | 22 s |
+| 16.4 s | 14.6 s | 30 s |
+
+**The second restart broke P5.** One registry node started after the others had a quorum, and so had to replace itself. Its removal timed out once, and it voted again after 19 s. Meanwhile the chains formed in two waves, with a pause of 5 s between them.
+The same happened [before](fleet-restart.md). Registry nodes on machines of their own were not tried.
+The independent checker passed P1 to P3 and P5, but it recorded only 2,690 pinned appends and their reads, and no other kind of operation: the faults began while it still searched for a prefix on each chain, which then took its whole duration.
+
+**20 chains at 25c85664** are in [time-breakdown.md](time-breakdown.md#at-25c85664).
+
+**333 chains on one machine failed again**, at ce54bec6 with 32 cores and 125 GiB. Memory was not the limit: 12,000 or more clients took about 4 GiB. The processors were saturated throughout, and the host took a further 12 to 20%.
+5,000 clients at 10,000 appends/s opened 70,000 sockets and gave no result in 130 s, as in [K20](bugs/K20.md). In two runs with 20,000, some first appends timed out before all clients had connected. They all asked one server for the map.

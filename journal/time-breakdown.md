@@ -58,6 +58,18 @@ That commit has extra connections for large blobs, verification on arrival, fewe
 **Nothing changed beyond the noise**, which follows the steal time. What stands in the way here is packets: a head's tunnel passed 11,000 a second for the relay's 239 MB/s, and 32,000 for the job's 133.
 On one machine, [event-loops.md](event-loops.md) and [large-blobs.md](large-blobs.md) show what limits a chain.
 
+### At 25c85664
+
+That commit copies several batches at once, and has one search for another chain. It ran alone, on new machines **without steal time**, whose relay carried 6,287 MB/s, for a limit of 9.5 s.
+
+| Ingest, s | Half | 90% | Last | One append: p50; p99, ms | Heads: computing; tunnel; steal; idle, % |
+| --- | --- | --- | --- | --- | --- |
+| First run | 14.6 | 14.9 | 15.4 | 28; 62 | 23; 22; 0; 54 |
+| Second | 14.3 | 14.6 | 14.9 | 27; 59 | 22; 22; 0; 55 |
+| Third | 14.3 | 14.6 | 15.1 | 27; 59 | 22; 22; 0; 55 |
+
+That is 1.6 times the limit, as before, so **the gain belongs to the machines**. A head's tunnel passed 43,000 packets a second, and an append spent 21 of its 27 ms in the head, behind round trips of 7 ms.
+
 ## Traffic that it handles badly
 
 Instruments do not wait for each other. The first machines were offered 150,000 appends/s in an open loop for a minute, from 20,000 connections, through three pauses of 2 s, a crash of a head and its repair.
@@ -67,6 +79,8 @@ Instruments do not wait for each other. The first machines were offered 150,000 
 | 4 KiB, 614 MB/s | 11 ms | 108 ms | 283 ms | 1.6 s | 11 ms | 270 |
 | Mixed, 2,004 MB/s | 35 ms | 622 ms | 1,410 ms | **32 s** | 94 ms | 690 |
 | 4 KiB at 573b6a19, on the second machines | 13 ms | 98 ms | 317 ms | 0.9 s | 12 ms | 290 |
+| 4 KiB at 25c85664, without steal time | 9 ms | 22 ms | 61 ms | 0.42 s | | |
+| Mixed, 2,005 MB/s, likewise | 11 ms | 199 ms | 328 ms | 0.89 s | | |
 
-The percentiles are those of the median process. No append failed. The mixed load is 71% of what the closed loop took, yet its latency was high in every second, with or without a fault.
+The percentiles are those of the median process. No append failed. The first mixed load is 71% of what the closed loop took, yet its latency was high in every second, with or without a fault.
 The slowest chains cannot take an equal share, and clients leave them only when their appends are late. One load machine with 25% steal time fell 32 s behind.
