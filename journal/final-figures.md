@@ -42,3 +42,30 @@ No append or read failed or differed, and no epoch changed. In the first run of 
 
 256 readers reach 62 to 74% of the rate of 16, which misses the earlier target of 90%. They took 3.5 to 5.4 s longer for the same data. [The earlier series](hard-disk-results.md#many-readers)
 had twice the data and a difference of 2.4 to 4.6 s, from the listings at the start, so the shares are not comparable. This series was not traced.
+
+## Files and S3, at 50be7b98
+
+`transfers.sh` ran on tmpfs, and `sync.sh put marker` on the disk, both with 2 chains and without TLS.
+
+| | Runs |
+| --- | --- |
+| `put`; `get` of 5 GB, s | 3.71, 3.77, 3.75; 3.76, 3.81, 3.76 |
+| `put -r`; `get -r` of 100,000 files of 4 KiB, s | 2.82, 3.30, 2.99; 7.14, 7.85, 7.20 |
+| 8 files of 250 MB: `put -r`; `sync --marker`, MB/s | 1,014, 1,020, 972; 816, 850, 777 |
+| 20,000 files of 4 KiB: the same, files/s | 13,410, 21,663, 20,810; 10,308, 10,954, 10,187 |
+
+Small files are slower than in [the earlier figures](earlier-figures.md#files-http-and-tls): 33,400 against 42,900 a second for `put -r`, and 13,900 against 21,400 for `get -r`.
+v0.5 [added a request and a sync per file](release-notes.md#costs-in-speed), and a run with a marker is now read twice. The difference was not profiled.
+
+`interfaces.sh` ran with TLS on tmpfs, in turn with MinIO as one process with 4 drives. No request was refused.
+
+| S3 | chainstore | MinIO |
+| --- | --- | --- |
+| Objects of 60 MB, 1 reader, MB/s | 974; 1,046; 984 | 579; 638; 618 |
+| 16 readers | 7,375; 7,348; 6,672 | 7,906; 8,489; 8,262 |
+| 500 readers | 6,574; 6,803; 5,896 | 9,285; 10,530; 10,186 |
+| Objects of 6 KB, 16 readers, per second | 10,275; 9,722; 9,329 | 12,240; 13,318; 13,003 |
+| boto3 upload of 500 MB, MB/s | 300; 335; 311 | 311; 331; 303 |
+| boto3 download | 236; 236; 228 | 250; 264; 222 |
+| `find` of 800 objects with s3fs, ms | 88; 69; 80 | 131; 115; 141 |
+| The same with the package's fsspec filesystem | 10; 9; 8 | |
