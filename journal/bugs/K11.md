@@ -77,3 +77,11 @@ With both fixed, on a quiet machine and beside 8e288490:
 
 **Still open.** In the failed runs the backlog drained at 0.1 and 0.5 of the nominal spare capacity. The goodput varied from 13,000 to 15,800 appends/s between intervals of 2 s, and 13,200 to 13,900 were offered.
 No epoch changed there in either version: the removals need cores that other work shares.
+
+## The capacity under a CPU quota is not constant on this VM
+
+In a profile of `cpu-2s`, the backlog had fallen from 34,000 to 14,000 appends within 6 s, at up to 18,000 a second. The goodput then fell to 3,600, with the same offered load.
+At that moment all nine servers began to spend far more time in clearing new pages of tmpfs: from 5% of a head's CPU to 45%, and from about 0.3 to 10 ns per byte. The VM returns free pages to its host, whose faults count against the quota.
+
+That explains one run, and not all. Five runs that freed touched memory just ahead of the servers also failed, at a load average of about 100. So did one on a disk, on saturated cores. In most runs the goodput was below the offered load before the pause.
+The scenario offers 90% of one measurement, and the goodput of an interval of 2 s varied by a factor of 2 to 5. [recovery-results.md](../recovery-results.md) has the last runs.
