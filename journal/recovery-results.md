@@ -17,13 +17,13 @@ ran on an idle 32-core VM, before the head copied batches concurrently. All benc
 | Quiet: three times that rate offered | 105, 101, 103%. Of the best pipelined rate, **69%** | 90% |
 | Quiet: a token's p99 beside one that floods at 215,000/s | **7.0 times**: 26 ms against 3.7 | 2 |
 
-Rows of a single fault ran once. Only the run on 2 cores was at 60% of a measured capacity. The rate on 3 cores is that of [the earlier runs](slow-members.md#returning-to-a-slow-chain), and about 30% of theirs.
+Rows of a single fault ran once. Only the run on 2 cores was at 60% of a measured capacity. The rate on 3 cores is that of [the earlier runs](slow-members.md#returning-to-a-slow-chain), and probably 30% of their capacity.
 
 ## The misses
 
 - **The pause.** In four of five runs the backlog grew, and the script canceled 16 to 36% of the appends 5 s after the last arrival. The servers of ce54bec6 did alike in turn: 19.6 s with 66% canceled, and 6.3 s. A quiet machine
   [had given](recovery-storm.md#later-figures) 6.6 to 7.9 s. The core is saturated, so a tenth of spare capacity is less than its variation. The first second after the pause goes to reading the sockets. [The attempts](recovery-storm.md) changed the order and removed handshakes.
-- **Plain and keyed appends on 2 cores.** An open loop at 60% of the closed loop's rate [keeps the cores busy](slow-members.md#returning-to-a-slow-chain). Appends were late up to 10 s after a pause had ended, so there was no faster chain. It was not profiled.
+- **Plain and keyed appends on 2 cores.** An open loop at 60% of the closed loop's rate [keeps the cores busy](slow-members.md#returning-to-a-slow-chain). Appends were late up to 6 s after a pause had ended, so probably no chain was faster. It was not profiled.
 - **A cut-off head** costs keyed appends 1.8 s more than a stopped one. That was not traced, and nothing was tried.
 - **A slow head with 300 ms** was removed after 1.8 s. Its [test](slow-members.md#which-member-is-slow) needs two late timers and the peers' results.
 - **19,000 connections** cost the servers 110 µs per append instead of 87. See [many-connections.md](many-connections.md).
@@ -50,10 +50,10 @@ The first pass ran six cases at once on 9 cores, which four surges with 100,000 
 | The other 8 of `neighbors` | Passed, up to 1.8 | |
 
 Beside bulk writers, a small append waits for a whole batch of 8 MiB, which takes 420 ms at 20 MB/s. The target is about 55 ms, so it needs [a blob that spans batches](admission.md#limits). 2f5e6884 took 2.6 s in one run.
-`cpu-2s` passed once in 11 earlier runs of that day; see [K11](bugs/K11.md).
+`cpu-2s` passed once in 10 earlier runs of that day; see [K11](bugs/K11.md).
 
 The other scenarios ran once, two or three at once on 4 cores. These missed: `slow-member head-several-chains` (**6 epochs**), `head-short-timeout` (above), `duplicates no-faults` (**0.135%**), `slow-link` at 25 and 100 Mbit/s
 (**0.88 and 0.79** for one append), `overload reconnect` (**34 s** for 9,000 clients), `pause-flapping every-5s` (**1.6 s**) and `storm kill-head` (**1.2 s**). Alone on 8 cores, the last two passed with 24 and 360 ms.
 `slow-member head` passed, but its removal took 13.6 s.
 
-Not run: `repair`, `random-faults`, `pause-flapping every-minute`, `duplicates backlog` and five cases of `slow-link`. Of the nine `surge` cases under a CPU quota, `cpu-300` was stopped after 130 s without a verdict, and the others did not run.
+Not run: `repair`, `random-faults`, `pause-flapping every-minute`, `duplicates backlog` and five cases of `slow-link`. Of the nine `surge` cases under a CPU quota, `cpu-300` was stopped after 130 s without a verdict: on 4 cores its offer of 20 s had taken 68 s. The others did not run.
