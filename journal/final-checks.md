@@ -37,3 +37,32 @@ These ran on 8673fc72, beside the full CI.
 - `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)). Since fixed: [boundary-1](bugs/boundary-1.md).
 - Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries. Since fixed: [pinned-substitute](bugs/pinned-substitute.md).
 - After a fork of the registry, the simulation stops checking R11 on that chain. Since fixed: [fork-1](bugs/fork-1.md).
+
+## On v0.6
+
+These ran on the product code of 25c85664, on one machine whose load average was 45 to 150. The tester and the reviewer were models.
+
+| Check | Extent | Result |
+| --- | --- | --- |
+| A tester's own checker, with TLS, power cuts, up to 5,000 clients, streams with spools, restores from the mirror, and an upgrade | 17 runs, 249 faults: 300,441 receipts, 579,704 frames, 18,718 objects | No receipt was lost and no answer wrong. **One run probably broke P5** |
+| The rolling upgrade from 2f5e6884, with and without TLS | | Pass |
+| [The testers' scripts and the slow known bugs](reproduction-results.md) | 150; 37 | No new lost byte or wrong answer |
+| [1,000 servers through real power losses](scale.md#questions-for-the-final-code) | 2,664,000 appends | All read back. **One of three restarts broke P5** |
+| [The failure scenarios](recovery-results.md) | | **Several miss** |
+| Seeds 9,290,000,000 to 9,290,049,999 of `TestSeeds` | 50,000 | **10 failed** |
+
+In the tester's run with 5,000 clients, the only chain restarted, and 5,221 appends then took 15 to 51 s. 3,655 timed out. Its checker excused that, because further faults followed. It resembles [K20](bugs/K20.md), and did not recur in two runs at half that machine load.
+After failures of earlier runs, the tester changed its harness twice: one fault now also deletes the damaged servers' marks, and [repeat-1](bugs/repeat-1.md) is counted apart. It did not cover clock errors, packet delay, S3 uploads, XFS or full disks.
+
+The checker was not changed for any of these seeds, so they still fail.
+
+| Seeds, from 9,290,000,000 | Failure | Cause |
+| --- | --- | --- |
+| 17945, 19243, 37473, 47052 | P5: appends took 15.0 to 18.7 s or more | All have hard archive disks, as in [seed-7](bugs/seed-7.md). Not confirmed |
+| 28551 | A segment stays | [reclaim-1](bugs/reclaim-1.md) |
+| 22589, 43525 | R2: too few copies of a repeated append | The checker. It counts a salvaged record only if its batch's header is intact. Each member had the payload synced, and an index file |
+| 41546 | P2: an object that no put wrote | The checker. Its put was in a lost batch without a receipt, and such a name stays taken and is listed without a description |
+| 45610 | P1: `data_lost` for a key | The checker. That key's first append was lost likewise, and it excuses only a retry with the same bytes |
+| 27118 | A declaration was refused | The servers had restored a batch that the checker took for lost. From what is not established |
+
+Before that, 16,000 seeds at ce54bec6 found [deleted-pack-1](bugs/deleted-pack-1.md), and 7,760 of the other profiles passed at ac6cae6f. One seed of 1,000 at 89ad0122, 9260200387, resembled seed-7.
