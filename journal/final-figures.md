@@ -27,9 +27,9 @@ Results are medians of 3 runs at 25c85664, the final product code, unless a comm
 | --- | --- | --- | --- |
 | One writer, 8 MiB frames | 5 GB/s | **2.53** | [The missed targets](streams.md#the-missed-targets-and-the-faults-at-half-of-the-capacity), where the prototype has 3.0 to 3.2 |
 | 4 KiB frames from Go; Python | 200,000; 50,000/s | 469,000; 173,000 | |
-| Large frames from the command line; Python | 2 GB/s | **1.72**; 2.12 | The same |
+| Large frames from the command line; Python | 2 GB/s | **1.72**; 2.12 | [The missed targets](streams.md#the-missed-targets-and-the-faults-at-half-of-the-capacity) |
 | The longest frame in a fault | 1 s | 0.49 s in the worst of 18 runs. No server was cut off or rebuilt | |
-| A follower's longest lag in a fault | 1 s | 0.92 s in 12 kills and pauses. **1.4 to 4.4 s** in 4 of 6 runs with a slow server | The same, and [member reads](member-reads.md). The cause was not examined |
+| A follower's longest lag in a fault | 1 s | 0.92 s in 12 kills and pauses. **1.4 to 4.4 s** in 4 of 6 runs with a slow server | [The faults](streams.md#faults), and [member reads](member-reads.md). The cause was not examined |
 | A follower's lag without faults, p99 | 20 ms | **32 ms** with frames of 1 MiB | [A follower's p99](large-blobs.md#a-followers-p99) |
 | A new object's event | 100 ms | 5 ms, [measured earlier](subscriptions.md#measurements) | |
 | 1,000 idle followers on 20 chains | 0.5 cores | 0.08, measured earlier too | |
@@ -40,16 +40,16 @@ Results are medians of 3 runs at 25c85664, the final product code, unless a comm
 
 | Case | Target | Result | Attempts and limit |
 | --- | --- | --- | --- |
-| Repair beside appends: segments; packs | 2 GB/s, and at most twice the p99 | 2.38; 2.35 GB/s, at ce54bec6. The p99 rose 0.5 to 0.9; 1.2 to **3.0** times | [Repair](repair-speed.md) |
+| Repair beside appends: segments; packs | 2 GB/s, and at most twice the p99 | 2.28; 2.01 GB/s, with a p99 of 0.65; 1.7 times. The worst runs of packs had **1.84** GB/s and **2.15** times | [Repair](repair-speed.md) |
 | Rebuild of 8 emulated disks | 150 MB/s each | **145** (108 to 153), at ce54bec6 | [Where its time goes](repair-speed.md#where-a-rebuilds-time-goes) |
 | Random 4 KiB reads | 300,000/s at 35 µs | **169,000 at 56 µs**. Pipelined: 300,000 at **44 µs** | [Small reads](small-reads.md#what-stands-in-the-way) |
 | `cat` of large blobs | 80% of a scan | 94% | |
 | Reads of twice the ingest's bytes, p99 | 50 ms | 15 ms in ranges of 1 MiB. **2.4 s** as single blobs | [Reads beside ingest](small-reads.md#reads-beside-ingest) |
 | The longest request with a stalled or slow tail | 1 s | 0.22 s, and 0.94 s for 8 MiB, [measured earlier](member-reads.md) | |
 | 1,000 names from 1,000 cold packs; CPU per name | 0.2 s; 4 µs | 4 ms; 2.5 µs, [measured earlier](listings.md#results) | |
-| S3: 16 readers; a boto3 upload | Ahead of MinIO | **0.89; 1.00** times, at 50be7b98 | [The gateway](gateway-speed.md#results-and-what-is-left) |
+| S3: 16 readers; a boto3 upload | Ahead of MinIO | **0.80; 0.96** times | [The gateway](gateway-speed.md#results-and-what-is-left) |
 | 500 downloads at once | None refused | None | |
-| fsspec `find` of 800 objects | No longer than s3fs | 9 against 80 ms, at 50be7b98 | |
+| fsspec `find` of 800 objects | No longer than s3fs | 7 against 74 ms | |
 
 ## Beside v0.5 and NATS, at 25c85664
 
@@ -104,6 +104,33 @@ These lasted 20 s with the defaults, and did not quite reach the offered 80,000 
 | Tail paused | 436; 432; 452 | 474; 654; 576 |
 | Head slow | 454; 456; 441 | 482; **2,374**; **4,411** |
 | Tail slow | 492; 442; 435 | **1,371**; 550; **1,432** |
+
+## Repair, files and S3, at 25c85664
+
+These repeat the series at ce54bec6 and 50be7b98 below, with the same flags. No request was refused or differed. The processors waited under 5 s per run for their host's.
+
+| `repairbench` | Segments | Packs |
+| --- | --- | --- |
+| MB/s | 2,505; 2,226; 2,277 | 2,290; 2,008; 1,842 |
+| The appends' p99 during it, ms | 11.5; 10.7; 15.9 | 22.1; 19.5; 15.3 |
+| Afterwards | 17.8; 21.9; 16.2 | 13.0; 9.1; 18.4 |
+
+| Files | Runs |
+| --- | --- |
+| `put`; `get` of 5 GB, s | 3.65, 3.70, 3.69; 3.76, 3.74, 3.77 |
+| `put -r`; `get -r` of 100,000 files of 4 KiB, s | 2.92, 2.93, 2.89; 7.17, 6.76, 7.08 |
+| `sync --marker`: MB/s of large files; small files/s | 820, 868, 858; 8,108, 10,955, 10,799 |
+
+| S3 | chainstore | MinIO |
+| --- | --- | --- |
+| Objects of 60 MB, 1 reader, MB/s | 916; 1,077; 932 | 647; 660; 732 |
+| 16 readers | 6,855; 7,564; 7,011 | 8,499; 8,736; 9,018 |
+| 500 readers | 6,444; 6,719; 6,412 | 10,609; 10,751; 11,256 |
+| Objects of 6 KB, 16 readers, per second | 10,380; 10,733; 9,801 | 13,209; 13,809; 13,468 |
+| boto3 upload of 500 MB, MB/s | 320; 345; 328 | 341; 352; 338 |
+| boto3 download | 241; 255; 253 | 258; 258; 264 |
+| `find` of 800 objects with s3fs, ms | 74; 71; 81 | 109; 120; 146 |
+| The same with the package's fsspec filesystem | 11; 6; 7 | |
 
 ## Repair and rebuild, at ce54bec6
 
