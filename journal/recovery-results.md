@@ -57,3 +57,19 @@ The other scenarios ran once, two or three at once on 4 cores. These missed: `sl
 `slow-member head` passed, but its removal took 13.6 s.
 
 Not run: `repair`, `random-faults`, `pause-flapping every-minute`, `duplicates backlog` and five cases of `slow-link`. Of the nine `surge` cases under a CPU quota, `cpu-300` was stopped after 130 s without a verdict: on 4 cores its offer of 20 s had taken 68 s. The others did not run.
+
+## On an idle machine
+
+Each case ran once on 8 cores of an idle 32-core VM, four at a time, with its data on tmpfs. The manual has the cases that passed. So `overload reconnect`, `slow-member`, `pause-flapping`, `storm`, `stalled-readers` and
+`surge disks-300-no-deadline` (0.98) had missed for lack of processors. `repair interrupted` and 50 s of `random-faults` with TLS passed too. These missed:
+
+| Case | 2f5e6884 | 25c85664 |
+| --- | --- | --- |
+| `pause-all cpu-2s`: violations of P5 | 307 | **26,120**, and the backlog grew |
+| `surge links-300-full`: copies; normal latency after | 0.037%; in time | **2.0%; 5.75 s** ([copies-1](bugs/copies-1.md)) |
+| `surge cpu-150`: goodput | Not run | 0.555 |
+| `duplicates no-faults` | 0.013% | 0.021% |
+| `duplicates backlog` | See [backlog-1](bugs/backlog-1.md) | **121,707 appends failed** |
+| `neighbors bulk-writers`: p99 | 2.4 s | 1.6 s |
+| `slow-link 25mbit-100ms`; `100mbit`: one append, of curl's rate | 0.85; 0.87 | 0.88; 0.86 |
+| `repair steady`: the live p99; the share of the spare bandwidth | Not run | 4.3 times; 0.14 |
