@@ -29,8 +29,23 @@ func (s *Server) measureMirror() *protocol.MirrorStatus {
 	return nil
 }
 
-// answerMirrorPosition blocks while a tail confirms its epoch.
-func (s *Server) answerMirrorPosition(request protocol.MirrorPositionRequest) (position protocol.MirrorPosition, err error) {
+func (s *Server) handleMirrorPosition(session *session, request *transport.Request) error {
+	principal := session.principal
+	return answerJSONAsync(func(query protocol.MirrorPositionRequest) (protocol.MirrorPosition, error) {
+		return s.answerMirrorPosition(principal, query)
+	})(session, request)
+}
+
+// answerMirrorPosition blocks while a tail confirms its epoch, or the server its map.
+func (s *Server) answerMirrorPosition(principal access.Principal, request protocol.MirrorPositionRequest) (position protocol.MirrorPosition, err error) {
+	if request.ConfirmsMap {
+		if err = principal.Authorize(access.CopyLogs, nil); err == nil {
+			err = s.topology.RefreshMap()
+		}
+		if err != nil {
+			return position, err
+		}
+	}
 	view, needsConfirmation := s.epochs.View(), request.Epoch != cluster.EpochID{}
 	if needsConfirmation {
 		if view, err = s.epochs.Admit(request.Epoch); err != nil {
@@ -47,7 +62,7 @@ func (s *Server) answerMirrorPosition(request protocol.MirrorPositionRequest) (p
 	}
 	position = protocol.MirrorPosition{
 		ClusterID: s.config.ClusterID, Chain: now.Chain, Committed: now.Position(), MapVersion: s.topology.Snapshot().MapVersion(),
-		IsConfirmed: isConfirmed, HasProvisionalSeal: len(view.History.ProvisionalSeals()) > 0,
+		IsConfirmed: isConfirmed, HasProvisionalSeal: len(view.History.ProvisionalSeals()) > 0, IsMapConfirmed: request.ConfirmsMap,
 	}
 	if target := request.Target; target != nil {
 		if view.History.IsFinal(target.Epoch) && view.History.FindSeal(target.Epoch.Number).Bytes < target.Bytes {

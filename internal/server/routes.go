@@ -54,7 +54,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeRevocationList:     {access.ListRevocations, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
 		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerAudited(s.freezeForRebuild, describeFreeze)},
 
-		protocol.TypeMirrorPosition: {access.Discover, smallRequestBytes, true, answerJSONAsync(s.answerMirrorPosition)},
+		protocol.TypeMirrorPosition: {access.Discover, smallRequestBytes, true, s.handleMirrorPosition},
 		protocol.TypeMirrorReport:   {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.recordMirrorReport)},
 		protocol.TypeMirrorPoll:     {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.mirrorRelay.Poll)},
 		protocol.TypeMirrorResult:   {access.CopyLogs, transport.MaxBodyBytes, false, s.handleMirrorResult},

@@ -9,6 +9,7 @@ var (
 	mirrorReadBackTest = testID{"internal/mirror/repository", "TestWriteComparesWhatItReadsBack"}
 	mirrorFetchTest    = testID{"internal/server", "TestMirrorAgentMayFetchOnlyRawBytesInTheBackground"}
 	mirrorRollbackTest = testID{"internal/mirror/agent", "TestPollDetectsARollback"}
+	mirrorMapTest      = testID{"internal/mirror/agent", "TestPollDetectsARollbackOfTheMap"}
 	mirrorOmissionTest = testID{"internal/mirror/agent", "TestCoverageNamesTheLostRangesThatTheMirrorLacks"}
 	mirrorLossWaitTest = testID{"test/rules", "TestWaitAndVerifyFailWhileTheMirrorMayLackReadableBlobs"}
 )
@@ -28,22 +29,34 @@ var _ = registerMutants([]mutant{
 		{"mirror/repository/fileread.go", "p.Location.Batch.End > finalLength && !f.ReadsBeyondSeal", "false"},
 	}},
 	{"R20", "A final seal below the mirror's length is uploaded", mirrorRollbackTest, []edit{
-		{"mirror/agent/poll.go", "!seal.IsFinal() || seal.Length >= mirroredEnd", "true"},
+		{"mirror/lineage/lineage.go", "!seal.IsFinal || seal.Bytes >= mirroredEnd", "true"},
 	}},
 	{"R20", "Another projection of a mirrored epoch is uploaded", mirrorRollbackTest, []edit{
-		{"mirror/agent/poll.go", "len(stored) > 0 && !c.hasProjection(projection.ID())", "len(stored) < 0"},
+		{"mirror/lineage/lineage.go", "mirrored != id {", "false {"},
 	}},
 	{"R20", "A cluster may lack a mirrored epoch", mirrorRollbackTest, []edit{
-		{"mirror/agent/poll.go", "answer.IsConfirmed && epoch.Number < knownEpoch", "epoch.Number < knownEpoch && false"},
+		{"mirror/agent/poll.go", "answer.IsConfirmed && epoch.Number < known.Epoch.Number", "false"},
 	}},
 	{"R20", "A stale server shows a rollback", mirrorRollbackTest, []edit{
-		{"mirror/agent/poll.go", "errors.Is(err, errRollback) && answer.IsConfirmed", "errors.Is(err, errRollback)"},
+		{"mirror/agent/rollback.go", "isConfirmed && isFirst", "isFirst"},
 	}},
 	{"R20", "A wait returns behind a provisional seal", mirrorCoverageTest, []edit{
 		{"server/mirrorlag/tracker.go", "return seal.Epoch < target.Epoch.Number", "return false"},
 	}},
 	{"R20", "A wait accepts the report of another history", mirrorCoverageTest, []edit{
-		{"server/mirrorlag/tracker.go", " || now.History.Contradicts(coverage.Epoch)", ""},
+		{"server/mirrorlag/tracker.go", " || !now.History.Contains(coverage.Epoch)", ""},
+	}},
+	{"R34", "A wait accepts a report with a later epoch of another history", mirrorCoverageTest, []edit{
+		{"server/mirrorlag/tracker.go", "!now.History.Contains(coverage.Epoch)", "now.History.Contradicts(coverage.Epoch)"},
+	}},
+	{"R34", "An agent that cannot check the history keeps its coverage", mirrorRollbackTest, []edit{
+		{"mirror/agent/report.go", " && c.isContained", ""},
+	}},
+	{"R34", "A map may lack a mirrored chain", mirrorMapTest, []edit{
+		{"mirror/lineage/lineage.go", "len(current.Chains) < len(mirrored.Chains)", "false"},
+	}},
+	{"R34", "A seal is uploaded without a listing of its log", testID{"internal/mirror/agent", "TestSealIsComparedWithWhatOtherAgentsHaveMirrored"}, []edit{
+		{"mirror/agent/rollback.go", "history.FindID(seal.Epoch); seal.IsFinal()", "history.FindID(seal.Epoch); false"},
 	}},
 	{"R20", "A wait ends without a report", mirrorSeedsTest, []edit{
 		{"../client/mirror.go", "if request.response.IsTargetMirrored {", "if request.response.IsConfirmed {"},
@@ -76,7 +89,7 @@ var _ = registerMutants([]mutant{
 		{"mirror/repository/repository.go", "hex.EncodeToString(digest.Sum(nil)) != record.SHA256 || ", ""},
 	}},
 	{"R22", "A listed chunk counts although it is damaged", mirrorSeedsTest, []edit{
-		{"mirror/agent/load.go", "addChunk(damaged.key, false)", "addChunk(damaged.key, true)"},
+		{"mirror/agent/load.go", "addChunk(damaged.key, rangeset.Range{})", "addChunk(damaged.key, damaged.key.Range)"},
 	}},
 	{"R22", "A pack counts without its record", testID{"internal/mirror/agent", "TestPackCountsOnlyWithItsRecord"}, []edit{
 		{"mirror/agent/load.go", `case record.kind == "":`, "case record.kind == \"\":\n\t\t\tpacks = append(packs, storedPack{entry, layout.KindVerified})"},
@@ -101,7 +114,7 @@ var _ = registerMutants([]mutant{
 		{"mirror/repository/fileread.go", "case len(f.failures) > failureCount:", "case len(f.failures) > failureCount && false:"},
 	}},
 	{"R24", "A log precedes its projection", mirrorUploadTest, []edit{
-		{"mirror/agent/metadata.go", "s.storeProjections(c, released.history)", "error(nil)"},
+		{"mirror/agent/metadata.go", "s.storeProjections(c, released)", "error(nil)"},
 		{"mirror/agent/metadata.go", "c.storedEpoch >= released.history.Length()", "true"},
 	}},
 	{"R24", "A log precedes the map", mirrorUploadTest, []edit{

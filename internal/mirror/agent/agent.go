@@ -93,7 +93,10 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-var errDisabled = errors.New("the cluster has no mirror; see 'chainstore mirror enable --help'")
+var (
+	errDisabled      = errors.New("the cluster has no mirror; see 'chainstore mirror enable --help'")
+	errMirrorChanged = errors.New("the cluster map has another mirror")
+)
 
 func checkAssignment(m *cluster.Map, name string) error {
 	if m.Mirror == nil {
@@ -135,6 +138,10 @@ type session struct {
 	clusterMap *cluster.Map
 	// chains are indexed by ID.
 	chains []*chain
+	// listedMapVersion is the highest in the store at the last listing, and listedMap the latest valid map there, or nil.
+	// Both are zero once clusterMap is known to contain them.
+	listedMapVersion uint64
+	listedMap        *cluster.Map
 	// storedMapVersion and storedLists have been read back.
 	storedMapVersion uint64
 	storedLists      map[string]bool
@@ -256,14 +263,12 @@ func (s *session) run(ctx context.Context) error {
 		var failure, rollback error
 		s.withMutex(func() { failure, rollback = s.failure, s.rollback })
 		switch {
+		case errors.Is(failure, errMirrorChanged) || !reflect.DeepEqual(s.getMap().Mirror, s.mirror):
+			return nil
 		case failure != nil:
 			return failure
-		case !reflect.DeepEqual(s.getMap().Mirror, s.mirror):
-			return nil
 		case rollback != nil:
-			// The versions of a rolled-back map may be lower than the known one.
-			m, err := s.servers.discoverMap(ctx)
-			if err == nil && (m.Mirror == nil && m.Version > s.getMap().Version || m.Mirror != nil && !reflect.DeepEqual(m.Mirror, s.mirror)) {
+			if m, err := s.servers.discoverMap(ctx); err == nil && s.isRollbackSuperseded(m) {
 				return nil
 			}
 		default:

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -26,7 +27,10 @@ func newMockSession(t *testing.T, handler servertest.Handler) *session {
 	config := Config{Runtime: platform.System{}, Logger: servertest.Logger}
 	servers, client := newServerPool(config), servertest.Connect(t, handler)
 	servers.clients[serverAddress] = [laneCount]*transport.Client(slices.Repeat([]*transport.Client{client}, int(laneCount)))
-	s := newSession(config, servers, cluster.NewMap(servertest.ClusterID, [][]cluster.Server{{{Name: "a", Address: serverAddress}}}))
+	m := cluster.NewMap(servertest.ClusterID, [][]cluster.Server{{{Name: "a", Address: serverAddress}}})
+	m.Mirror = &cluster.Mirror{Generation: 1}
+	s := newSession(config, servers, m)
+	s.storeCheckTime = time.Now()
 	t.Cleanup(s.close)
 	return s
 }
@@ -64,16 +68,16 @@ func TestPollDetectsARollback(t *testing.T) {
 					return
 				}
 				committed := protocol.ChainPosition{Epoch: testCase.latest.ID(), Bytes: testCase.committedBytes}
-				request.ReplyJSON(protocol.MirrorPosition{ClusterID: servertest.ClusterID, Committed: committed, IsConfirmed: !testCase.isUnconfirmed}, nil)
+				request.ReplyJSON(protocol.MirrorPosition{ClusterID: servertest.ClusterID, Committed: committed, MapVersion: 1, IsConfirmed: !testCase.isUnconfirmed}, nil)
 			})
 			if testCase.hasWaiver {
 				s.clusterMap.Chains[0].WaivedEpochs = []uint64{1}
 			}
 			c := newChain(s.tasks, 0, true)
-			c.findLog(first.ID()).covered = rangeset.Set{{End: 8192}}
-			c.storedProjections, c.highestStoredEpoch = map[uint64][]cluster.EpochID{1: {first.ID()}}, 1
+			c.evidence.AddKey(layout.Key{Kind: layout.KindChunk, Log: first.ID(), Range: rangeset.Range{End: 8192}})
+			c.evidence.AddKey(layout.Key{Kind: layout.KindProjection, Log: first.ID()})
 			if testCase.stored != nil {
-				c.storedProjections[2], c.highestStoredEpoch = []cluster.EpochID{testCase.stored.ID()}, 2
+				c.evidence.AddKey(layout.Key{Kind: layout.KindProjection, Log: testCase.stored.ID()})
 			}
 			s.chains = []*chain{c}
 			for range 2 {
@@ -81,6 +85,12 @@ func TestPollDetectsARollback(t *testing.T) {
 			}
 			if actual := s.rollback != nil; actual != testCase.expectsRollback {
 				t.Errorf("rollback = %v, expected is_rollback=%t", s.rollback, testCase.expectsRollback)
+			}
+			c.published = &protocol.MirrorCoverage{}
+			// A stale server's shorter live log contradicts nothing.
+			expectsCoverage := !testCase.expectsRollback && testCase.stored == nil
+			if actual := s.describeChain(c).Coverage != nil; actual != expectsCoverage {
+				t.Errorf("has_coverage = %t, expected %t", actual, expectsCoverage)
 			}
 			if testCase.expectsRollback && c.released != nil && c.released.history.Length() > 1 {
 				t.Error("the new epoch was released for upload")

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -41,8 +43,14 @@ type chain struct {
 	// storedProjections have been read back. They include those of polled through storedEpoch.
 	storedProjections map[uint64][]cluster.EpochID
 	storedEpoch       uint64
-	// highestStoredEpoch is the highest key that storedProjections has had.
-	highestStoredEpoch uint64
+
+	// evidence has every key that was listed or uploaded. checkedHistory contains it, and is nil after a listing.
+	evidence       lineage.Evidence
+	checkedHistory *cluster.History
+	// isContained is true if the last poll has shown that the chain's history contains polled and evidence.
+	isContained bool
+	// staleMapCount counts the consecutive polls whose server had an older map than the session.
+	staleMapCount int
 
 	logs map[cluster.EpochID]*logState
 	// unfinished holds, in epoch order, those logs through epoch listedEpoch that may need more work.
@@ -128,14 +136,6 @@ func (l *logState) listOmitted() rangeset.Set {
 
 func (l *logState) addCoverage(added rangeset.Set) {
 	l.covered, l.added = l.covered.Union(added), l.added.Union(added)
-}
-
-// findEnd returns the end of what the mirror holds or is about to.
-func (l *logState) findEnd() uint64 {
-	if all := l.covered.Union(l.uploadingChunks).Union(l.uploadingPacks); len(all) > 0 {
-		return all[len(all)-1].End
-	}
-	return 0
 }
 
 // setReady makes ready bound the uploads, and drops the logs that need no more work.
@@ -233,5 +233,9 @@ func (s *session) listSources(c *chain) []string {
 func (s *session) checkUploadable() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// What follows a rotation must not be encrypted to the retired keys.
+	if !reflect.DeepEqual(s.clusterMap.Mirror, s.mirror) {
+		return errMirrorChanged
+	}
 	return cmp.Or(s.rollback, s.tasks.Context().Err())
 }

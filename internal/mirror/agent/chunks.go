@@ -149,7 +149,10 @@ func (s *session) startChunkUpload(c *chain, log *logState, missing rangeset.Ran
 		return
 	}
 	key := s.newKey(layout.Key{Kind: layout.KindChunk, Chain: c.id, Log: log.id, Range: rangeset.Range{Start: requested.Start, End: requested.Start + uint64(len(batches.Bytes))}})
-	s.withMutex(func() { log.uploadingChunks = log.uploadingChunks.Add(key.Range) })
+	s.withMutex(func() {
+		log.uploadingChunks = log.uploadingChunks.Add(key.Range)
+		c.evidence.AddKey(key)
+	})
 	s.tasks.Go(func() {
 		content := repository.CompressChunk(batches.Bytes)
 		batches.Release()

@@ -24,9 +24,9 @@ type storedPack struct {
 	recordKind layout.Kind
 }
 
-// readObjects lists directory and passes each object to read. It returns the keys of the valid objects, and the damaged ones.
-func (s *session) readObjects(ctx context.Context, directory string, read func(layout.Key) error) (valid []layout.Key, damage []damagedObject, err error) {
-	entries, err := s.repository.ListAll(ctx, directory)
+// readObjects lists directory, which belongs to c, and passes each object to read. It returns the keys of the valid objects, and the damaged ones.
+func (s *session) readObjects(ctx context.Context, c *chain, directory string, read func(layout.Key) error) (valid []layout.Key, damage []damagedObject, err error) {
+	entries, err := s.listEvidence(ctx, c, directory)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,7 +51,7 @@ func (s *session) readObjects(ctx context.Context, directory string, read func(l
 func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObject, error) {
 	var earlierEpoch uint64
 	s.withMutex(func() { earlierEpoch = c.storedEpoch })
-	valid, damage, err := s.readObjects(ctx, layout.KindProjection.ChainPrefix(c.id), func(key layout.Key) error {
+	valid, damage, err := s.readObjects(ctx, c, layout.KindProjection.ChainPrefix(c.id), func(key layout.Key) error {
 		_, err := s.repository.ReadProjection(ctx, key)
 		return err
 	})
@@ -63,7 +63,6 @@ func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObjec
 	stored := map[uint64][]cluster.EpochID{}
 	for _, key := range valid {
 		stored[key.Log.Number] = append(stored[key.Log.Number], key.Log)
-		c.highestStoredEpoch = max(c.highestStoredEpoch, key.Log.Number)
 	}
 	// These were read back during the listing.
 	for epoch := earlierEpoch + 1; epoch <= c.storedEpoch; epoch++ {
@@ -97,7 +96,7 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 		}
 	})
 	// Chunks come first, because another agent deletes one only after its pack is stored.
-	chunks, damagedChunks, err := s.readObjects(ctx, layout.KindChunk.ChainPrefix(c.id), func(key layout.Key) error {
+	chunks, damagedChunks, err := s.readObjects(ctx, c, layout.KindChunk.ChainPrefix(c.id), func(key layout.Key) error {
 		s.chunkMemory.acquire(2 * key.Range.Length())
 		defer s.chunkMemory.release(2 * key.Range.Length())
 		return s.repository.ReadChunk(ctx, key, func(*batch.Batch) {})
@@ -109,7 +108,7 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 	if err != nil {
 		return nil, err
 	}
-	salvaged, damagedSalvaged, err := s.readObjects(ctx, layout.KindSalvaged.ChainPrefix(c.id), func(key layout.Key) error {
+	salvaged, damagedSalvaged, err := s.readObjects(ctx, c, layout.KindSalvaged.ChainPrefix(c.id), func(key layout.Key) error {
 		s.chunkMemory.acquire(salvageMemoryBytes)
 		defer s.chunkMemory.release(salvageMemoryBytes)
 		_, err := s.repository.ReadSalvaged(ctx, key)
@@ -121,13 +120,13 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 	listed := inventory{}
 	for _, key := range salvaged {
 		log := listed.findLog(key.Log)
-		log.salvaged = log.salvaged.Add(key.Range)
+		log.salvaged = log.salvaged.Add(s.repository.LimitRange(key))
 	}
 	for _, key := range chunks {
-		listed.findLog(key.Log).addChunk(key, true)
+		listed.findLog(key.Log).addChunk(key, s.repository.LimitRange(key))
 	}
 	for _, damaged := range damagedChunks {
-		listed.findLog(damaged.key.Log).addChunk(damaged.key, false)
+		listed.findLog(damaged.key.Log).addChunk(damaged.key, rangeset.Range{})
 	}
 	for _, stored := range packs {
 		if err := s.addPack(ctx, listed.findLog(stored.Log), stored); err != nil {
@@ -158,7 +157,7 @@ func (s *session) listPacks(ctx context.Context, c *chain) (packs []storedPack, 
 			return nil, nil, err
 		}
 	}
-	entries, err := s.repository.ListAll(ctx, layout.KindPack.ChainPrefix(c.id))
+	entries, err := s.listEvidence(ctx, c, layout.KindPack.ChainPrefix(c.id))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, entry := range entries {
@@ -195,19 +194,19 @@ func (i inventory) findLog(id cluster.EpochID) *listedLog {
 	return i[id]
 }
 
-func (l *listedLog) addChunk(key layout.Key, isValid bool) {
+// addChunk adds a chunk of which covered counts.
+func (l *listedLog) addChunk(key layout.Key, covered rangeset.Range) {
 	// An earlier generation is never changed, so its chunks await no pack.
 	if key.Ancestor == 0 {
 		l.chunks, l.chunked = append(l.chunks, key), l.chunked.Add(key.Range)
 	}
-	if isValid {
-		l.covered = l.covered.Add(key.Range)
-	}
+	l.covered = l.covered.Add(covered)
 }
 
 func (s *session) addPack(ctx context.Context, log *listedLog, stored storedPack) error {
+	included := s.repository.LimitRange(stored.Key)
 	if stored.recordKind == layout.KindVerified {
-		log.covered, log.packed = log.covered.Add(stored.Range), log.packed.Add(stored.Range)
+		log.covered, log.packed = log.covered.Add(included), log.packed.Add(included)
 		if slices.ContainsFunc(log.chunked, stored.Range.Overlaps) {
 			log.packsWithChunks = append(log.packsWithChunks, stored.Entry)
 		}
@@ -217,7 +216,7 @@ func (s *session) addPack(ctx context.Context, log *listedLog, stored storedPack
 	if repository.IsObjectFailure(err) {
 		return nil
 	}
-	log.covered, log.incompletePacks = log.covered.Union(record.AffectedBatches.Gaps(stored.Range)), log.incompletePacks.Add(stored.Range)
+	log.covered, log.incompletePacks = log.covered.Union(record.AffectedBatches.Gaps(included)), log.incompletePacks.Add(included)
 	return err
 }
 

@@ -31,7 +31,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 		}
 		lists[entry.Name] = lists[entry.Name] || err == nil
 	}
-	stored, err := s.repository.ReadLatestMap(ctx)
+	stored, listedVersion, err := s.repository.ReadLatestMap(ctx)
 	if err != nil {
 		return err
 	}
@@ -41,6 +41,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	}
 	s.withMutex(func() {
 		s.storedLists, s.storedMapVersion = lists, 0
+		s.listedMap, s.listedMapVersion = stored, listedVersion
 		if isStored {
 			s.storedMapVersion = m.Version
 		}
@@ -55,7 +56,7 @@ func (s *session) prepareChain(c *chain) error {
 	if released == nil {
 		return nil
 	}
-	if err := s.storeProjections(c, released.history); err != nil {
+	if err := s.storeProjections(c, released); err != nil {
 		return err
 	}
 	if err := s.storeMap(released.mapVersion); err != nil {
@@ -70,11 +71,12 @@ func (s *session) prepareChain(c *chain) error {
 	return nil
 }
 
-// storeProjections uploads those of history that the mirror lacks, in epoch order.
-func (s *session) storeProjections(c *chain, history *cluster.History) error {
+// storeProjections uploads those of source that the mirror lacks, in epoch order.
+func (s *session) storeProjections(c *chain, source *position) error {
 	c.projectionLock.Acquire(s.Runtime)
 	defer c.projectionLock.Release()
-	for {
+	history := source.history
+	for isFirst := true; ; isFirst = false {
 		var next uint64
 		s.withMutex(func() {
 			for c.storedEpoch < history.Length() && c.hasProjection(history.FindID(c.storedEpoch+1)) {
@@ -86,12 +88,16 @@ func (s *session) storeProjections(c *chain, history *cluster.History) error {
 		if projection == nil {
 			return nil
 		}
-		if err := s.writeObject(layout.Key{Kind: layout.KindProjection, Chain: c.id, Log: projection.ID()}, projection.Encoded()); err != nil {
+		if err := s.checkAgainstStore(c, history, projection, isFirst); err != nil {
+			return s.recordIfRollback(err, source.isConfirmed)
+		}
+		key := layout.Key{Kind: layout.KindProjection, Chain: c.id, Log: projection.ID()}
+		if err := s.writeObject(key, projection.Encoded()); err != nil {
 			return err
 		}
 		s.withMutex(func() {
 			c.storedProjections[next] = append(c.storedProjections[next], projection.ID())
-			c.highestStoredEpoch = max(c.highestStoredEpoch, next)
+			c.evidence.AddKey(key)
 		})
 	}
 }
@@ -168,15 +174,15 @@ func (s *session) storeRevocationList(m *cluster.Map, name string) error {
 // storeHandover stores the projections of a chain through epoch, also if another agent owns the chain.
 func (s *session) storeHandover(chainID uint32, epoch uint64) error {
 	var c *chain
-	var isLoaded bool
+	var isLoaded, isStored bool
 	var known *position
 	s.withMutex(func() {
 		if int(chainID) < len(s.chains) {
 			c = s.chains[chainID]
-			isLoaded, known = c.storedProjections != nil, c.polled
+			isLoaded, isStored, known = c.storedProjections != nil, c.storedEpoch >= epoch, c.polled
 		}
 	})
-	if c != nil && !c.isOwned && known.history.Length() < epoch {
+	if c != nil && !c.isOwned && !isStored {
 		if !isLoaded {
 			if _, err := s.loadProjections(s.tasks.Context(), c); err != nil {
 				return err
@@ -190,5 +196,5 @@ func (s *session) storeHandover(chainID uint32, epoch uint64) error {
 	if c == nil || known.history.Length() < epoch {
 		return protocol.Errorf(protocol.Unavailable, "no server has supplied that epoch yet")
 	}
-	return s.storeProjections(c, known.history)
+	return s.storeProjections(c, known)
 }

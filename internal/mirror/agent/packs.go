@@ -169,6 +169,7 @@ func (s *session) uploadPack(c *chain, log *logState, r rangeset.Range) (isSourc
 		return true, fmt.Errorf("fetch the header of %v: %w", source.id, err)
 	}
 	key := s.newKey(layout.Key{Kind: layout.KindPack, Chain: c.id, Log: log.id, Range: r})
+	s.withMutex(func() { c.evidence.AddKey(key) })
 	stream := &packStream{source: source, unrequested: rangeset.Range{End: header.FileBytes()}}
 	record, err := s.repository.WritePack(ctx, key, stream, header.FileBytes())
 	stream.close()
@@ -237,7 +238,7 @@ func (s *session) readCoveringPacks(c *chain, log *logState) error {
 		var entry repository.Entry
 		s.withMutex(func() {
 			index := slices.IndexFunc(log.unreadPacks, func(entry repository.Entry) bool {
-				return !log.readBack.Contains(entry.Range) && slices.ContainsFunc(log.chunks, func(key layout.Key) bool {
+				return !log.readBack.Contains(s.repository.LimitRange(entry.Key)) && slices.ContainsFunc(log.chunks, func(key layout.Key) bool {
 					return key.Range.Overlaps(entry.Range) && log.packed.Contains(key.Range)
 				})
 			})
@@ -259,6 +260,6 @@ func (s *session) readCoveringPacks(c *chain, log *logState) error {
 		if err != nil {
 			return err
 		}
-		s.withMutex(func() { log.readBack = log.readBack.Add(entry.Range) })
+		s.withMutex(func() { log.readBack = log.readBack.Add(s.repository.LimitRange(entry.Key)) })
 	}
 }

@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -47,45 +50,51 @@ func (s *session) runRound(timeout time.Duration) {
 	}
 }
 
-// errRollback marks the differences that show that the cluster is behind its mirror, if a tail has confirmed them.
-var errRollback = errors.New("the mirror has data that the cluster has lost")
-
 // pollChain updates c.polled. Calls for one chain do not overlap.
 func (s *session) pollChain(c *chain) error {
-	ctx := s.tasks.Context()
+	err := s.updatePosition(c)
+	s.withMutex(func() { c.isContained = err == nil })
+	return err
+}
+
+func (s *session) updatePosition(c *chain) error {
 	// A confirmed position is at least what was known before its request.
 	var previous *position
-	var knownEpoch, mirroredEnd uint64
+	var known protocol.ChainPosition
 	s.withMutex(func() {
-		previous, knownEpoch = c.polled, max(c.polled.history.Length(), c.highestStoredEpoch)
-		if latest := previous.history.Latest(); latest != nil {
-			mirroredEnd = c.findLog(latest.ID()).findEnd()
+		previous, known.Epoch = c.polled, c.evidence.LastEpoch()
+		if length := previous.history.Length(); length >= known.Epoch.Number {
+			known.Epoch = previous.history.FindID(length)
 		}
+		known.Bytes = c.evidence.FindLogEnd(known.Epoch)
 	})
-	answer, address, err := s.servers.fetchPosition(ctx, s.getMap(), c.id, nil)
+	answer, address, err := s.servers.fetchPosition(s.tasks.Context(), s.getMap(), c.id, nil)
 	if err != nil {
 		s.discoverNewerMap()
 		return err
 	}
-	if err := s.refreshMap(address, answer.MapVersion); err != nil {
-		return err
-	}
+	// The epochs show a rollback also while the maps cannot be compared.
+	mapErr := s.checkServerMap(c, address, answer.MapVersion)
 	history, epoch := previous.history, answer.Committed.Epoch
 	switch {
-	case answer.IsConfirmed && epoch.Number < knownEpoch:
-		err = fmt.Errorf("%w: chain %d is in epoch %d, but had epoch %d", errRollback, c.id, epoch.Number, knownEpoch)
+	case answer.IsConfirmed && epoch.Number < known.Epoch.Number:
+		err = fmt.Errorf("%w: chain %d is in epoch %d, but had epoch %d", lineage.ErrNotContained, c.id, epoch.Number, known.Epoch.Number)
 	case history.Contradicts(epoch):
-		err = fmt.Errorf("%w: chain %d has epoch %v, but had %v", errRollback, c.id, epoch, history.FindID(epoch.Number))
+		err = fmt.Errorf("%w: chain %d has epoch %v, but had %v", lineage.ErrNotContained, c.id, epoch, history.FindID(epoch.Number))
+	case epoch.Number < known.Epoch.Number:
+		err = protocol.Errorf(protocol.Unavailable, "no server of chain %d that answers has epoch %d", c.id, known.Epoch.Number)
 	case epoch.Number > history.Length():
 		history, err = s.extendHistory(c, history, address, epoch)
-	case answer.IsConfirmed && answer.Committed.Bytes < mirroredEnd && history.Latest().Tail() == history.Latest().Members[len(history.Latest().Members)-1]:
-		// A repairing member follows the tail, and may learn a watermark before it.
-		err = fmt.Errorf("%w: the log of epoch %d of chain %d has %d bytes, but %d in the mirror", errRollback, epoch.Number, c.id, answer.Committed.Bytes, mirroredEnd)
 	}
-	if errors.Is(err, errRollback) && answer.IsConfirmed {
-		s.recordRollback(err)
+	// A waiver in the map excuses a seal.
+	if err == nil && mapErr == nil {
+		err = s.checkHistory(c, history)
 	}
-	if err != nil || epoch.Number < history.Length() {
+	// A repairing member follows the tail, and may learn a watermark before it.
+	if err == nil && answer.IsConfirmed && epoch == known.Epoch && answer.Committed.Bytes < known.Bytes && history.Latest().Tail() == history.Latest().Members[len(history.Latest().Members)-1] {
+		err = fmt.Errorf("%w: the log of epoch %d of chain %d has %d bytes, but %d in the mirror", lineage.ErrNotContained, epoch.Number, c.id, answer.Committed.Bytes, known.Bytes)
+	}
+	if err = cmp.Or(s.recordIfRollback(err, answer.IsConfirmed), mapErr); err != nil {
 		return err
 	}
 	next := &position{history, answer.Committed.Bytes, max(answer.MapVersion, previous.mapVersion), answer.IsConfirmed}
@@ -96,16 +105,6 @@ func (s *session) pollChain(c *chain) error {
 	return nil
 }
 
-func (s *session) recordRollback(err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.rollback == nil {
-		s.rollback = err
-		s.Logger.Error("the cluster is behind its mirror, so nothing more is uploaded", "error", err)
-		s.progress.Notify()
-	}
-}
-
 // discoverNewerMap asks the endpoints and the spares, since a restore may have given a silent chain other servers.
 func (s *session) discoverNewerMap() {
 	if !s.isDiscovering.CompareAndSwap(false, true) {
@@ -113,18 +112,28 @@ func (s *session) discoverNewerMap() {
 	}
 	s.tasks.Go(func() {
 		defer s.isDiscovering.Store(false)
-		if m, err := s.servers.discoverMap(s.tasks.Context()); err == nil && len(m.Chains) >= len(s.getMap().Chains) {
-			s.adoptMap(m)
+		if m, err := s.servers.discoverMap(s.tasks.Context()); err == nil {
+			_ = s.adoptMap(m) // The poll of a chain that answers reports a conflict.
 		}
 	})
 }
 
-func (s *session) adoptMap(m *cluster.Map) {
+// adoptMap replaces the session's map by a later m, and fails if that does not contain it.
+func (s *session) adoptMap(m *cluster.Map) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if m.Version > s.clusterMap.Version {
-		s.clusterMap = m
+	if m.Version <= s.clusterMap.Version {
+		return nil
 	}
+	err := lineage.CheckMap(m, s.clusterMap)
+	switch {
+	case err == nil:
+		s.clusterMap = m
+	case m.Mirror != nil && !reflect.DeepEqual(m.Mirror, s.mirror):
+		// The next session compares m with the generation that it names.
+		s.failure, err = errMirrorChanged, errMirrorChanged
+	}
+	return err
 }
 
 // refreshMap fetches the map of a server if the session's is older than version.
@@ -137,14 +146,13 @@ func (s *session) refreshMap(address string, version uint64) error {
 	if err != nil {
 		return err
 	}
-	if m == nil || m.Version < version || len(m.Chains) < len(known.Chains) {
+	if m == nil || m.Version < version {
 		return protocol.Errorf(protocol.Unavailable, "server %s has not supplied a successor of map version %d; the agent may need an upgrade", address, known.Version)
 	}
-	s.adoptMap(m)
-	return nil
+	return s.adoptMap(m)
 }
 
-// extendHistory returns history with the server's projections through last, unless they contradict the mirror.
+// extendHistory returns history with the server's projections through last.
 func (s *session) extendHistory(c *chain, history *cluster.History, address string, last cluster.EpochID) (*cluster.History, error) {
 	projections, err := s.servers.fetchProjections(s.tasks.Context(), address, history.Length()+1, last.Number)
 	if err != nil {
@@ -152,31 +160,13 @@ func (s *session) extendHistory(c *chain, history *cluster.History, address stri
 	}
 	extended, err := history.Extend(projections)
 	if errors.Is(err, cluster.ErrConflict) {
-		return nil, fmt.Errorf("%w: chain %d: %w", errRollback, c.id, err)
+		return nil, fmt.Errorf("%w: chain %d: %w", lineage.ErrNotContained, c.id, err)
 	}
 	if err != nil {
 		return nil, addAddress(address, err)
 	}
 	if !extended.Contains(last) || extended.Latest().Chain != c.id {
 		return nil, protocol.Errorf(protocol.Unavailable, "server %s has changed its history", address)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, projection := range projections {
-		if stored := c.storedProjections[projection.Epoch]; len(stored) > 0 && !c.hasProjection(projection.ID()) {
-			return nil, fmt.Errorf("%w: chain %d has epoch %v, but the mirror has %v", errRollback, c.id, projection.ID(), stored[0])
-		}
-		for _, seal := range projection.Seals {
-			mirroredEnd := c.findLog(extended.FindID(seal.Epoch)).findEnd()
-			if !seal.IsFinal() || seal.Length >= mirroredEnd {
-				continue
-			}
-			err := fmt.Errorf("%w: the log of epoch %d of chain %d ends at %d bytes, but at %d in the mirror", errRollback, seal.Epoch, c.id, seal.Length, mirroredEnd)
-			if !slices.Contains(s.clusterMap.Chains[c.id].WaivedEpochs, seal.Epoch) {
-				return nil, err
-			}
-			s.Logger.Error("an operator has accepted the loss of a log's end, which readers of the mirror now ignore", "error", err)
-		}
 	}
 	extended, _ = extended.Compact(bundleEpochCount)
 	return extended, nil

@@ -149,7 +149,7 @@ func (s *session) describeChain(c *chain) protocol.MirrorReport {
 	}
 	report := s.newReport(c.id, problem)
 	report.IsClusterBehind, report.DamagedObjects, report.AuditTime = s.rollback != nil, len(c.damage), s.auditTime
-	if s.rollback == nil {
+	if s.rollback == nil && c.isContained {
 		report.Coverage = c.published
 	}
 	return report

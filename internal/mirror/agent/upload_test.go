@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,6 +38,9 @@ type uploadFixture struct {
 	// uploads describes each object, in the order of the uploads.
 	uploads    []string
 	lastReport protocol.MirrorReport
+	// serverMap, unless nil, replaces map version 1. Unless isRegistryDown, the server confirms it.
+	serverMap      *cluster.Map
+	isRegistryDown bool
 	// answers has the responses to the requests that answer does not know. The others are empty.
 	answers map[protocol.Type]any
 }
@@ -67,7 +71,15 @@ func (f *uploadFixture) answer(request *transport.Request) {
 	switch request.Type {
 	case protocol.TypeMirrorPosition:
 		committed := protocol.ChainPosition{Epoch: f.projections[len(f.projections)-1].ID()}
-		request.ReplyJSON(protocol.MirrorPosition{ClusterID: servertest.ClusterID, Committed: committed, MapVersion: 1, IsConfirmed: true}, nil)
+		var query protocol.MirrorPositionRequest
+		err := request.DecodeJSON(&query)
+		if query.ConfirmsMap && f.isRegistryDown {
+			err = protocol.Errorf(protocol.Unavailable, "the registry does not answer")
+		}
+		version := cmp.Or(f.serverMap, &cluster.Map{Version: 1}).Version
+		request.ReplyJSON(protocol.MirrorPosition{ClusterID: servertest.ClusterID, Committed: committed, MapVersion: version, IsConfirmed: true, IsMapConfirmed: query.ConfirmsMap}, err)
+	case protocol.TypeTopology:
+		request.ReplyJSON(protocol.TopologyResponse{Map: f.serverMap}, nil)
 	case protocol.TypeHistory:
 		err := request.DecodeJSON(&history)
 		request.ReplyJSON(protocol.HistoryResponse{Projections: f.projections[history.FromEpoch-1:]}, err)
@@ -93,7 +105,7 @@ func openFixture(t *testing.T, mirror cluster.Mirror) *uploadFixture {
 		testutil.RequireNoError(t, err)
 		return keys
 	}
-	f.Name, f.Config.Store, f.Keys, f.mirror = cluster.DefaultMirrorAgent, f, generateKeys(), &mirror
+	f.Name, f.Config.Store, f.Keys, f.mirror, f.clusterMap.Mirror = cluster.DefaultMirrorAgent, f, generateKeys(), &mirror, &mirror
 	root := layout.Root{ClusterID: servertest.ClusterID, Generation: mirror.Generation}
 	testutil.RequireNoError(t, repository.Initialize(t.Context(), f, f.Keys, generateKeys(), root, mirror.EnableID))
 	testutil.RequireNoError(t, f.open(t.Context()))

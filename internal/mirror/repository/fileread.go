@@ -146,7 +146,7 @@ func (f *fileReader) loadMetadata() (err error) {
 	}); err != nil {
 		return err
 	}
-	f.clusterMap, err = f.repository.ReadLatestMap(f.ctx)
+	f.clusterMap, _, err = f.repository.ReadLatestMap(f.ctx)
 	return err
 }
 

@@ -107,7 +107,7 @@ func TestEveryFormatVersionIsReadable(t *testing.T) {
 			}
 			var checkpoint layout.Checkpoint
 			testutil.RequireNoError(t, f.repository.ReadJSON(ctx, f.listKeys(t, layout.KindCheckpoint)[0], &checkpoint))
-			m, err := f.repository.ReadLatestMap(ctx)
+			m, _, err := f.repository.ReadLatestMap(ctx)
 			if err != nil || m.Mirror == nil || m.Version < checkpoint.MapVersion || len(checkpoint.SecondRound) != len(m.Chains) || checkpoint.FirstRound[0].Epoch.Number == 0 {
 				t.Errorf("map = %+v, %v, and checkpoint = %+v; expected a mirrored map and a position for each of its chains", m, err, checkpoint)
 			}

@@ -32,19 +32,19 @@ func (r *Repository) ReadMap(ctx context.Context, key layout.Key) (m *cluster.Ma
 	return m, err
 }
 
-// ReadLatestMap returns the valid map with the highest version, or nil.
-func (r *Repository) ReadLatestMap(ctx context.Context) (*cluster.Map, error) {
+// ReadLatestMap returns the valid map with the highest version or nil, and the highest version of any object.
+func (r *Repository) ReadLatestMap(ctx context.Context) (m *cluster.Map, listedVersion uint64, err error) {
 	entries, err := r.ListAll(ctx, layout.KindMap.Prefix())
-	if err != nil {
-		return nil, err
+	if err != nil || len(entries) == 0 {
+		return nil, 0, err
 	}
 	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Number, a.Number) })
 	for _, entry := range entries {
 		if m, err := r.ReadMap(ctx, entry.Key); !IsObjectFailure(err) {
-			return m, err
+			return m, entries[0].Number, err
 		}
 	}
-	return nil, nil
+	return nil, entries[0].Number, nil
 }
 
 // ReadRevocationList returns the list that key names.

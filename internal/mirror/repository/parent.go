@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
@@ -26,7 +27,15 @@ func (r *Repository) formatPrefix(inheritedGeneration uint32) string {
 	return layout.Root{ClusterID: r.Root.ClusterID, Generation: cmp.Or(inheritedGeneration, r.Root.Generation)}.Prefix()
 }
 
-// FindLogLimit returns the offset from which the bytes of log do not belong to the generation.
+// LimitRange returns the part of an object's log range that the generation includes. A restore ends only inherited logs.
+func (r *Repository) LimitRange(key layout.Key) rangeset.Range {
+	if key.Ancestor == 0 {
+		return key.Range
+	}
+	return key.Range.Intersect(rangeset.Range{End: r.FindLogLimit(key.Log)})
+}
+
+// FindLogLimit returns the offset from which the inherited bytes of log do not belong to the generation.
 func (r *Repository) FindLogLimit(log cluster.EpochID) uint64 {
 	limit := uint64(cluster.UnknownEnd)
 	for _, end := range r.generation.LogLimits {
@@ -35,6 +44,14 @@ func (r *Repository) FindLogLimit(log cluster.EpochID) uint64 {
 		}
 	}
 	return limit
+}
+
+// FindParent returns the generation from which a site was restored into this one, or 0.
+func (r *Repository) FindParent() uint32 {
+	if len(r.generation.Ancestors) == 0 {
+		return 0
+	}
+	return r.generation.Ancestors[0]
 }
 
 // HasLogData reports whether root has a chunk or a pack of its own.

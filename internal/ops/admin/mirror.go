@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // MirrorRequest describes the mirror that an operator enables.
@@ -31,12 +35,41 @@ func (s *Session) PrepareMirror(ctx context.Context, request MirrorRequest, isDr
 		return Change{}, err
 	}
 	mirror := cluster.Mirror{Generation: selectGeneration(m.Mirror, stored, request.StartsGeneration), EnableID: platform.System{}.Uint64(), Agents: request.Agents}
+	root := layout.Root{ClusterID: m.ClusterID, Generation: mirror.Generation}
+	if mirror.Generation == stored && (m.Mirror == nil || m.Mirror.Generation != stored) {
+		if err := checkGenerationIsContained(ctx, request, root, m); err != nil {
+			return Change{}, err
+		}
+	}
 	change := Change{Plan: func(snapshot Snapshot) (*Plan, error) { return PlanEnableMirror(snapshot, mirror) }}
 	if _, err := s.Apply(ctx, Change{Plan: change.Plan, IsDryRun: true}); err != nil || isDryRun {
 		return change, err
 	}
-	root := layout.Root{ClusterID: m.ClusterID, Generation: mirror.Generation}
 	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, mirror.EnableID)
+}
+
+// checkGenerationIsContained refuses to continue a generation that m does not name, unless m contains its map (R34).
+// The agents compare the epochs and the logs.
+func checkGenerationIsContained(ctx context.Context, request MirrorRequest, root layout.Root, m *cluster.Map) error {
+	source, err := repository.Open(ctx, request.Store, request.Keys, root)
+	if errors.Is(err, protocol.ChecksumMismatch) {
+		return refusef("%w; pass --new-generation to mirror beside it", err)
+	} else if err != nil {
+		return err
+	}
+	stored, listedVersion, err := source.ReadLatestMap(ctx)
+	if err != nil {
+		return err
+	}
+	err = cmp.Or(lineage.CheckMapVersion(m, listedVersion), lineage.CheckMap(m, stored))
+	switch {
+	case source.FindParent() != 0 && (err != nil || stored == nil):
+		return refusef("%v was started by a restore of the site, from which this cluster does not descend. "+
+			"If that restore is abandoned and its servers never run again, pass --new-generation; otherwise power this cluster off", root)
+	case err != nil:
+		return refusef("the cluster is behind %v: %w. See `chainstore mirror restore --help`, or pass --new-generation to accept that loss", root, err)
+	}
+	return nil
 }
 
 // selectGeneration continues the store's latest generation, which is 0 if it has none. A store that lacks the

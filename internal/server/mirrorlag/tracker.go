@@ -85,9 +85,10 @@ func (t *Tracker) addSample(now Observation) {
 }
 
 // findCoverage returns the reported coverage if it applies to the server's map and history, or nil.
+// An epoch that the history lacks may be one of a branch that a rollback has lost, whatever its number (R34).
 func (t *Tracker) findCoverage(now Observation) *protocol.MirrorCoverage {
 	coverage := t.report.Coverage
-	if !t.report.IsAbout(now.Mirror) || coverage == nil || now.History.Contradicts(coverage.Epoch) {
+	if !t.report.IsAbout(now.Mirror) || coverage == nil || !now.History.Contains(coverage.Epoch) {
 		return nil
 	}
 	return coverage

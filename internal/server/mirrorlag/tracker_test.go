@@ -88,6 +88,7 @@ func TestIsMirrored(t *testing.T) {
 		{"undescribed last log", final, newReport(final.FindID(1), first), false},
 		{"provisional seal", provisional, newReport(provisional.FindID(2), first, second), false},
 		{"other history", final, newReport(provisional.FindID(2), second), false},
+		{"later epoch that the history lacks", final, newReport(cluster.EpochID{Number: 5, Checksum: 1}), false},
 		{"other generation", final, otherGeneration, false},
 		{"other store", final, otherStore, false},
 		{"no coverage", final, protocol.MirrorReport{Generation: 1}, false},

@@ -21,6 +21,8 @@ type MirrorPositionRequest struct {
 	Epoch cluster.EpochID `json:"epoch,omitzero"`
 	// Target asks for MirrorPosition.IsTargetMirrored.
 	Target *ChainPosition `json:"target,omitempty"`
+	// ConfirmsMap makes the server read the registry first. It needs the permission to copy logs. Servers of v0.6 ignore it.
+	ConfirmsMap bool `json:"confirms_map,omitempty"`
 }
 
 // ChainPosition stands for the visible bytes of all logs before Epoch, and the first Bytes of Epoch's own.
@@ -40,6 +42,8 @@ type MirrorPosition struct {
 	IsConfirmed        bool   `json:"is_confirmed,omitempty"`
 	HasProvisionalSeal bool   `json:"has_provisional_seal,omitempty"`
 	MapVersion         uint64 `json:"map_version"`
+	// IsMapConfirmed answers ConfirmsMap: the registry had no later map when the request arrived.
+	IsMapConfirmed bool `json:"is_map_confirmed,omitempty"`
 	// IsTargetMirrored is true if the agent has verified all of the request's Target except Omission, and the seals before it are final.
 	IsTargetMirrored bool `json:"is_target_mirrored,omitempty"`
 	// Omission is that of the report from which IsTargetMirrored was computed.

@@ -1,0 +1,149 @@
+package agent
+
+// This file finds out whether the cluster's history contains the mirror's (R34). Package lineage has the comparisons.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"reflect"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// maxStaleMapCount polls may find a server with an older map, as after every change, before the registry is asked.
+const maxStaleMapCount = 2
+
+// listEvidence lists directory, which has projections or logs of c, and adds its keys to c.evidence.
+func (s *session) listEvidence(ctx context.Context, c *chain, directory string) ([]repository.Entry, error) {
+	entries, err := s.repository.ListAll(ctx, directory)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range entries {
+		entry.Range = s.repository.LimitRange(entry.Key)
+		c.evidence.AddKey(entry.Key)
+	}
+	c.checkedHistory = nil
+	return entries, err
+}
+
+// checkHistory fails if history, which is that of c, contradicts its evidence.
+func (s *session) checkHistory(c *chain, history *cluster.History) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if history == c.checkedHistory {
+		return nil
+	}
+	err := c.evidence.CheckHistory(&s.clusterMap.Chains[c.id], history)
+	if err == nil {
+		c.checkedHistory = history
+	}
+	return err
+}
+
+// checkAgainstStore precedes the upload of projection, which is in history. Another agent may have mirrored more than
+// this one knows of, so it lists the logs that projection seals finally, and the chain's epochs if listsEpochs.
+func (s *session) checkAgainstStore(c *chain, history *cluster.History, projection *cluster.Projection, listsEpochs bool) error {
+	var directories []string
+	if listsEpochs {
+		directories = append(directories, layout.KindProjection.ChainPrefix(c.id))
+	}
+	for _, seal := range projection.Seals {
+		// A chunk is deleted only after its pack exists.
+		if log := history.FindID(seal.Epoch); seal.IsFinal() {
+			directories = append(directories, layout.KindChunk.LogPrefix(c.id, log), layout.KindPack.LogPrefix(c.id, log))
+		}
+	}
+	for _, directory := range directories {
+		if _, err := s.listEvidence(s.tasks.Context(), c, directory); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := c.evidence.CheckEpoch(c.id, projection.ID())
+	for _, seal := range projection.Seals {
+		err = cmp.Or(err, c.evidence.CheckSeal(&s.clusterMap.Chains[c.id], history, seal.Epoch))
+	}
+	return err
+}
+
+// checkServerMap adopts the map of a server of c, which has version. It fails unless that contains the session's and the store's.
+func (s *session) checkServerMap(c *chain, address string, version uint64) error {
+	err := s.refreshMap(address, version)
+	if err != nil && !errors.Is(err, lineage.ErrNotContained) {
+		return err
+	}
+	var known, listed *cluster.Map
+	var listedVersion uint64
+	s.withMutex(func() {
+		if c.staleMapCount++; version >= s.clusterMap.Version {
+			c.staleMapCount = 0
+		}
+		if checkMaps(s.clusterMap, nil, s.listedMap, s.listedMapVersion) == nil {
+			s.listedMap, s.listedMapVersion = nil, 0
+		}
+		if err != nil || s.listedMapVersion > 0 || c.staleMapCount > maxStaleMapCount {
+			known, listed, listedVersion = s.clusterMap, s.listedMap, s.listedMapVersion
+		}
+	})
+	if known == nil {
+		return nil
+	}
+	// The registry has every map that existed before this request.
+	current, err := s.fetchConfirmedMap(address)
+	if err != nil {
+		return protocol.Errorf(protocol.Unavailable, "cluster map version %d may not contain the mirror's, and is not confirmed: %v", version, err)
+	}
+	if err := s.adoptMap(current); errors.Is(err, errMirrorChanged) {
+		return err
+	}
+	return s.recordIfRollback(checkMaps(current, known, listed, listedVersion), true)
+}
+
+// checkMaps fails unless current contains known and listed, which may be nil, and has at least listedVersion.
+func checkMaps(current, known, listed *cluster.Map, listedVersion uint64) error {
+	return cmp.Or(lineage.CheckMap(current, known), lineage.CheckMap(current, listed), lineage.CheckMapVersion(current, listedVersion))
+}
+
+// fetchConfirmedMap returns the map of a server after that has read the registry.
+func (s *session) fetchConfirmedMap(address string) (*cluster.Map, error) {
+	var answer protocol.MirrorPosition
+	if err := s.servers.callJSON(s.tasks.Context(), address, protocol.TypeMirrorPosition, protocol.MirrorPositionRequest{ConfirmsMap: true}, &answer); err != nil {
+		return nil, err
+	}
+	m, err := s.servers.fetchMap(s.tasks.Context(), address, 0)
+	if err == nil && (!answer.IsMapConfirmed || m == nil || m.Version < answer.MapVersion) {
+		err = protocol.Errorf(protocol.Unavailable, "server %s or the agent needs an upgrade", address)
+	}
+	return m, err
+}
+
+// recordIfRollback returns err. If that shows a rollback, and the cluster's side isConfirmed as current, it stops all uploads.
+func (s *session) recordIfRollback(err error, isConfirmed bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A later map ends only a conflict of maps, so a conflict of epochs or logs replaces that.
+	isFirst := s.rollback == nil || errors.Is(s.rollback, lineage.ErrMapNotContained) && !errors.Is(err, lineage.ErrMapNotContained)
+	if isConfirmed && isFirst && errors.Is(err, lineage.ErrNotContained) {
+		s.rollback = err
+		s.Logger.Error("the cluster is behind its mirror, so nothing more is uploaded", "error", err)
+		s.progress.Notify()
+	}
+	return err
+}
+
+// isRollbackSuperseded reports whether m, whose version may be lower than the session's, calls for a new session.
+func (s *session) isRollbackSuperseded(m *cluster.Map) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if m.Mirror == nil {
+		return m.Version > s.clusterMap.Version
+	}
+	hasMergedMap := errors.Is(s.rollback, lineage.ErrMapNotContained) && m.Version > s.clusterMap.Version && checkMaps(m, s.clusterMap, s.listedMap, s.listedMapVersion) == nil
+	return hasMergedMap || !reflect.DeepEqual(m.Mirror, s.mirror)
+}
