@@ -25,6 +25,8 @@ const (
 	// maxCommitAttempts bounds how often a plan is recomputed after another change won.
 	maxCommitAttempts = 10
 	pollInterval      = 100 * time.Millisecond
+	// epochChangeTimeout is how long, beyond the failure timeout, a guard waits for the reports of a new epoch.
+	epochChangeTimeout = 2 * time.Second
 )
 
 // Session is an administrator's connection to a cluster.
@@ -167,7 +169,7 @@ func (s *Session) fetchNewerMap(ctx context.Context, server cluster.Server, know
 
 // Change describes one edit of the cluster map.
 type Change struct {
-	// Plan is called again if another change takes the map's next version.
+	// Plan is called again if another change takes the map's next version, or if it refuses during an epoch change.
 	Plan func(Snapshot) (*Plan, error)
 	// Candidates are servers outside the map whose status Plan needs.
 	Candidates []cluster.Server
@@ -191,6 +193,26 @@ func (s *Session) fetchBaseMap(ctx context.Context, change Change, attempt int) 
 	return s.store.ClusterMap(ctx)
 }
 
+// planChange plans change on a snapshot. While a chain is unsettled, a refusal is final only after the time for an epoch change.
+func (s *Session) planChange(ctx context.Context, m *cluster.Map, change Change) (Snapshot, *Plan, error) {
+	timeout := m.FailureTimeout() + epochChangeTimeout
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		isLastAttempt := time.Now().After(deadline)
+		snapshot, err := s.takeSnapshot(ctx, m, change.selectServers)
+		if err != nil {
+			return snapshot, nil, err
+		}
+		plan, err := change.Plan(snapshot)
+		chain := snapshot.findUnsettledChain()
+		if !errors.Is(err, errRefused) || chain == nil {
+			return snapshot, plan, err
+		}
+		if isLastAttempt {
+			return snapshot, plan, fmt.Errorf("%w. After %s, the members of chain %d have not all reported their copies in a confirmed epoch, so first see 'chainstore status'", err, timeout, chain.ID)
+		}
+	}
+}
+
 // Apply plans change on a current snapshot and commits it.
 func (s *Session) Apply(ctx context.Context, change Change) (*Plan, error) {
 	for attempt := 1; ; attempt++ {
@@ -198,11 +220,7 @@ func (s *Session) Apply(ctx context.Context, change Change) (*Plan, error) {
 		if err != nil {
 			return nil, err
 		}
-		snapshot, err := s.takeSnapshot(ctx, m, change.selectServers)
-		if err != nil {
-			return nil, err
-		}
-		plan, err := change.Plan(snapshot)
+		snapshot, plan, err := s.planChange(ctx, m, change)
 		if err == nil && plan.Next != nil {
 			err = snapshot.checkReaderFormats(plan.Next)
 		}

@@ -7,6 +7,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -81,9 +82,11 @@ func invalidf(format string, arguments ...any) error {
 	return protocol.Errorf(protocol.InvalidArgument, format, arguments...)
 }
 
-// refusef reports a change that is unsafe in the cluster's current state.
+// errRefused reports a change that is unsafe in the cluster's current state.
+var errRefused = errors.New("refused")
+
 func refusef(format string, arguments ...any) error {
-	return fmt.Errorf("refused: "+format, arguments...)
+	return fmt.Errorf("%w: %w", errRefused, fmt.Errorf(format, arguments...))
 }
 
 // findServer returns the chain server of m that is called name.
@@ -138,6 +141,31 @@ func (s Snapshot) listCompleteCopies(chain *cluster.Chain, excludedStates ...clu
 	return slices.DeleteFunc(protocol.ListCompleteCopies(latest, reports), func(name string) bool {
 		return slices.Contains(excludedStates, chain.FindServer(name).State)
 	})
+}
+
+// findUnsettledChain returns a chain whose reports may omit a complete copy, as they do during an epoch change:
+// its latest epoch is not proven current, or a member that answers has not stated what it lacks in that epoch.
+func (s Snapshot) findUnsettledChain() *cluster.Chain {
+	for index := range s.Map.Chains {
+		chain := &s.Map.Chains[index]
+		latest := s.findLatestProjection(chain)
+		if latest == nil {
+			continue
+		}
+		var reports []protocol.CopyReport
+		for _, member := range latest.Members {
+			if status := s.Statuses[member.Name]; status != nil {
+				reports = append(reports, status.CopyReport())
+			}
+		}
+		isUnknown := func(report protocol.CopyReport) bool {
+			return !report.IsFromMember(latest) || report.MissingBytes == nil
+		}
+		if slices.ContainsFunc(reports, isUnknown) || len(reports) > 0 && !protocol.IsLatestEpoch(latest, reports) {
+			return chain
+		}
+	}
+	return nil
 }
 
 // describeIncomplete says why the server called name is not yet a serving, full

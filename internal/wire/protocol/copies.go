@@ -34,11 +34,21 @@ func (r CopyReport) IsFromMember(projection *cluster.Projection) bool {
 // ListCompleteCopies defines a complete copy. It returns the servers that are proven to hold
 // every committed byte: members of projection that lack nothing, provided that no newer epoch
 // exists. reports has at most one entry per server. What is unknown counts as no copy.
-//
-// No newer epoch exists if a member has confirmed that, or if all members of a writable epoch
-// still serve in it, because its successor requires one of them to be fenced.
-func ListCompleteCopies(projection *cluster.Projection, reports []CopyReport) []string {
-	var names []string
+func ListCompleteCopies(projection *cluster.Projection, reports []CopyReport) (names []string) {
+	if !IsLatestEpoch(projection, reports) {
+		return nil
+	}
+	for _, report := range reports {
+		if report.IsFromMember(projection) && report.MissingBytes != nil && *report.MissingBytes == 0 {
+			names = append(names, report.Name)
+		}
+	}
+	return names
+}
+
+// IsLatestEpoch reports whether reports prove that no epoch follows projection. They do if a member has confirmed
+// that, or if all members of a writable epoch still serve in it, because its successor requires one of them to be fenced.
+func IsLatestEpoch(projection *cluster.Projection, reports []CopyReport) bool {
 	servingCount := 0
 	isConfirmed := false
 	for _, report := range reports {
@@ -49,19 +59,15 @@ func ListCompleteCopies(projection *cluster.Projection, reports []CopyReport) []
 			servingCount++
 		}
 		isConfirmed = isConfirmed || report.IsEpochConfirmed
-		if report.MissingBytes != nil && *report.MissingBytes == 0 {
-			names = append(names, report.Name)
-		}
 	}
-	if isConfirmed || servingCount >= 2 && servingCount == len(projection.Members) {
-		return names
-	}
-	return nil
+	return isConfirmed || servingCount >= 2 && servingCount == len(projection.Members)
 }
 
 // CopiesResponse counts the complete copies of a chain.
 type CopiesResponse struct {
 	CopyCount int `json:"copy_count"`
+	// UnreadableBytes is the least that a server lacks, if each that answers is known to lack bytes. It bounds what none of them has.
+	UnreadableBytes uint64 `json:"unreadable_bytes,omitempty"`
 	// MapVersion is that of the server's cluster map.
 	MapVersion uint64 `json:"map_version"`
 }
