@@ -77,6 +77,7 @@ func (c *Client) Usage(ctx context.Context) (Usage, error) {
 		return Usage{}, err
 	}
 	var total usage.Table
+	total.Pin(m.ListQuotaNames())
 	var incomplete []IncompleteChain
 	var failures []*Error
 	chains := newPipeline(ctx, c.runtime, usageConcurrency, func(result chainUsage) error {

@@ -14,8 +14,8 @@ func (s *Server) listCommittedLogs() accounting.Logs {
 	if view.Replica != nil {
 		logs.Watermark = view.Replica.Watermark()
 	}
-	if chain := s.topology.Snapshot().Chain; chain != nil {
-		logs.LostRanges = chain.LostRanges
+	if snapshot := s.topology.Snapshot(); snapshot.Chain != nil {
+		logs.LostRanges, logs.QuotaNames = snapshot.Chain.LostRanges, snapshot.Map.ListQuotaNames()
 	}
 	return logs
 }

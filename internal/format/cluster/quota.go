@@ -68,3 +68,12 @@ func validateQuotas(quotas []Quota) error {
 	}
 	return nil
 }
+
+// ListQuotaNames returns the name of each of m.Quotas.
+func (m *Map) ListQuotaNames() []string {
+	names := make([]string, len(m.Quotas))
+	for index, quota := range m.Quotas {
+		names[index] = quota.Name
+	}
+	return names
+}

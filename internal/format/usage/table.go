@@ -22,6 +22,10 @@ import (
 const (
 	// MaxTableBytes bounds the memory of a table and its encoding. It holds about 70,000 names.
 	MaxTableBytes = 8 << 20
+	// maxTopLevelBytes holds about 36,000 top-level prefixes.
+	maxTopLevelBytes = MaxTableBytes / 2
+	// reducedTableBytes is the size after an overflow. The margin amortizes the sorting of all prefixes.
+	reducedTableBytes = MaxTableBytes / 8 * 7
 	// nodeBytes is the memory of a node and its map entry, without its name.
 	nodeBytes = 100
 	// Depth is the number of segments in an instrument's name.
@@ -73,8 +77,9 @@ type Node struct {
 	// Children are indexed by name segment. Callers must not modify them.
 	Children map[string]*Node
 
-	// childBytes is the memory of Children, without their own children.
+	// childBytes is the memory of the Children that are not pinned, without their own children.
 	childBytes int
+	isPinned   bool
 }
 
 func (n *Node) mayLackChildren() bool { return n.IsTruncated || n.IsLowerBound }
@@ -94,11 +99,13 @@ func (n *Node) markLowerBound() {
 // Table is a tree of the top-level prefixes and their instruments. The zero value is empty.
 // It is not safe for concurrent use.
 //
-// A table that exceeds MaxTableBytes drops the smaller half of the children of the node that has
-// the most. A client that invents names below one top-level prefix thus affects no other prefix.
+// A table that exceeds MaxTableBytes drops the smaller half of the instruments of the prefixes that have the most.
+// A client that invents names below one top-level prefix thus affects no other prefix. Top-level
+// prefixes are dropped only while they take over maxTopLevelBytes, and pinned names never.
 type Table struct {
-	Root      Node
-	sizeBytes int
+	Root        Node
+	sizeBytes   int
+	pinnedNames []string
 }
 
 // Add counts write.
@@ -140,15 +147,66 @@ func (t *Table) ensureChild(parent *Node, segment string) *Node {
 	return child
 }
 
-func (t *Table) enforceLimit() {
-	for t.sizeBytes > MaxTableBytes {
-		largest, largestName := &t.Root, ""
-		for name, node := range t.Root.Children {
-			if cmp.Or(cmp.Compare(node.childBytes, largest.childBytes), strings.Compare(name, largestName)) > 0 {
-				largest, largestName = node, name
+// Pin keeps names, which are top-level prefixes or instruments, from being dropped, instead of those of
+// its last call. It adds the missing ones. With their parents, they must take under a quarter of MaxTableBytes.
+func (t *Table) Pin(names []string) {
+	if slices.Equal(names, t.pinnedNames) {
+		return
+	}
+	t.setPinned(false)
+	t.pinnedNames = slices.Clone(names)
+	t.setPinned(true)
+	t.enforceLimit()
+}
+
+func (t *Table) setPinned(isPinned bool) {
+	for _, name := range t.pinnedNames {
+		parent := &t.Root
+		for segment := range strings.SplitSeq(name, "/") {
+			child := t.ensureChild(parent, segment)
+			if isPinned && !child.isPinned {
+				parent.childBytes -= nodeBytes + len(segment)
+			} else if !isPinned && child.isPinned {
+				parent.childBytes += nodeBytes + len(segment)
 			}
+			child.isPinned, parent = isPinned, child
 		}
-		t.dropSmallerHalf(largest)
+	}
+}
+
+// LacksRetainedNames reports whether t has dropped a name that it would keep if it counted the same writes again: a pinned
+// one, or a top-level prefix although few remain. Dropping leaves half of maxTopLevelBytes, which a table of v0.6 need not have.
+func (t *Table) LacksRetainedNames() bool {
+	return t.Root.IsTruncated && t.Root.childBytes < maxTopLevelBytes/4 || slices.ContainsFunc(t.pinnedNames, func(name string) bool {
+		_, isLowerBound := t.FindBytes(name)
+		return isLowerBound
+	})
+}
+
+func (t *Table) enforceLimit() {
+	if t.sizeBytes <= MaxTableBytes {
+		return
+	}
+	for t.sizeBytes > reducedTableBytes {
+		if t.Root.childBytes > maxTopLevelBytes {
+			t.dropSmallerHalf(&t.Root)
+			continue
+		}
+		prefixes := t.Root.Children
+		names := slices.SortedFunc(maps.Keys(prefixes), func(a, b string) int {
+			return cmp.Or(cmp.Compare(prefixes[b].childBytes, prefixes[a].childBytes), strings.Compare(a, b))
+		})
+		// Halving the largest leaves it smaller than the others of this round.
+		minBytes := prefixes[names[0]].childBytes / 2
+		if minBytes == 0 {
+			panic("the pinned names exceed their share of the usage table")
+		}
+		for _, name := range names {
+			if prefixes[name].childBytes <= minBytes || t.sizeBytes <= reducedTableBytes {
+				break
+			}
+			t.dropSmallerHalf(prefixes[name])
+		}
 	}
 }
 
@@ -168,7 +226,7 @@ func (t *Table) dropSmallerHalf(parent *Node) {
 	parent.Children, parent.IsTruncated = map[string]*Node{}, true
 	keptBytes := parent.childBytes / 2
 	for _, next := range children {
-		if parent.childBytes <= keptBytes {
+		if parent.childBytes <= keptBytes || next.isPinned {
 			parent.Children[next.name] = next.Node
 			continue
 		}

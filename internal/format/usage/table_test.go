@@ -104,6 +104,39 @@ func TestInventedTopLevelPrefixesStayBounded(t *testing.T) {
 	expectTable(t, selectScopes(t, table, "lab10"), "lab10=7@1 lab10/x=7@1")
 }
 
+func TestRunNamesDisplaceNoTopLevelPrefixOrPinnedName(t *testing.T) {
+	const prefixCount, runCount = 9000, 90
+	var table Table
+	table.Pin([]string{"seq-0/run-0"})
+	for index := range prefixCount * runCount {
+		table.Add(appendTo(fmt.Sprintf("seq-%d/run-%d", index%prefixCount, index/prefixCount), 1, int64(index)))
+	}
+	for index := range prefixCount {
+		if actual, isLowerBound := table.FindBytes(fmt.Sprint("seq-", index)); actual != runCount || isLowerBound {
+			t.Fatalf("seq-%d has %d bytes, is_lower_bound=%t; expected exactly %d", index, actual, isLowerBound, runCount)
+		}
+	}
+	if actual, _ := table.FindBytes("seq-0/run-0"); actual != 1 || table.LacksRetainedNames() || table.sizeBytes > MaxTableBytes {
+		t.Errorf("the pinned name has %d bytes, lacks_retained_names=%t, size_bytes=%d", actual, table.LacksRetainedNames(), table.sizeBytes)
+	}
+	table.Pin([]string{"seq-0/run-1"})
+	if !table.LacksRetainedNames() {
+		t.Error("a dropped name counts as exact once it is pinned")
+	}
+}
+
+func TestPinnedNameOutlastsInventedTopLevelPrefixes(t *testing.T) {
+	var table Table
+	table.Pin([]string{"lab/camera"})
+	table.Add(appendTo("lab/camera", 1, 1))
+	for index := range 200_000 {
+		table.Add(appendTo(fmt.Sprint(index), 2, 2))
+	}
+	if actual, _ := table.FindBytes("lab/camera"); actual != 1 || !table.Root.IsTruncated || table.LacksRetainedNames() {
+		t.Errorf("the pinned name has %d bytes, is_truncated=%t, lacks_retained_names=%t", actual, table.Root.IsTruncated, table.LacksRetainedNames())
+	}
+}
+
 func TestMergeMarksWhatAnotherTableMayHaveDropped(t *testing.T) {
 	var truncated Table
 	truncated.Add(appendTo("lab1/camera", 5, 8))

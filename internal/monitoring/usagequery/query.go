@@ -138,7 +138,11 @@ func ListCaveats(result client.Usage) (caveats []string) {
 	if result.IsTruncated {
 		caveats = append(caveats, "there are too many top-level prefixes, so small ones are not listed")
 	}
-	for _, prefix := range result.TruncatedPrefixes {
+	const maxNamedCount = 10
+	for index, prefix := range result.TruncatedPrefixes {
+		if index == maxNamedCount {
+			return append(caveats, fmt.Sprintf("%d more prefixes have too many instruments; each prefix's own total includes them all", len(result.TruncatedPrefixes)-index))
+		}
 		caveats = append(caveats, fmt.Sprintf("%q has too many instruments, so small ones are not listed", prefix))
 	}
 	return caveats

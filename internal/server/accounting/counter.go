@@ -40,6 +40,8 @@ type Logs struct {
 	Watermark uint64
 	// LostRanges need no count, unless the store holds them again.
 	LostRanges []cluster.LostRange
+	// QuotaNames need an exact count.
+	QuotaNames []string
 }
 
 // Config holds the dependencies of a Counter.
@@ -132,9 +134,13 @@ func (c *Counter) saveCheckpointIfDue() {
 
 // countLogs counts what is committed and stored here, the latest epoch first.
 func (c *Counter) countLogs(logs Logs) {
-	if c.tally.isContradictedBy(logs.History) {
-		c.withMutex(func() { c.tally = newTally() })
-	}
+	c.withMutex(func() {
+		c.tally.table.Pin(logs.QuotaNames)
+		if c.tally.isContradictedBy(logs.History) || c.tally.table.LacksRetainedNames() {
+			c.tally = newTally()
+			c.tally.table.Pin(logs.QuotaNames)
+		}
+	})
 	for number := logs.History.Length(); number > 0; number-- {
 		log := logs.History.FindID(number)
 		uncounted := c.tally.counted[log].Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})

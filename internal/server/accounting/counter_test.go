@@ -135,6 +135,32 @@ func TestRestartReadsOnlyWhatFollowsTheCheckpoint(t *testing.T) {
 	})
 }
 
+func TestCheckpointThatLacksARetainedNameIsCountedAgain(t *testing.T) {
+	for name, truncate := range map[string]func(*usage.Table){
+		"top-level prefix": func(table *usage.Table) { table.Root.IsTruncated = true },
+		"quota":            func(table *usage.Table) { table.Root.Children["lab"].IsTruncated = true },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &fakeServer{logs: Logs{History: newHistory(t, ""), Watermark: 100}, indexed: rangeset.Set{{End: 500}}}
+			if name == "quota" {
+				s.logs.QuotaNames = []string{"lab/camera"}
+			}
+			stored := newTally()
+			stored.table.Add(usage.Write{Name: "lab/a", IsObject: true, Bytes: 100})
+			stored.counted[s.logs.History.FindID(1)] = rangeset.Set{{End: 100}}
+			truncate(stored.table)
+			s.checkpoint = stored.encode()
+			expectBytes, stop := s.startCounter(t)
+			time.Sleep(3 * passInterval)
+			expectBytes(100, 0)
+			stop()
+			if s.readBytes != 100 {
+				t.Errorf("%s: read_bytes = %d, expected one recount of 100", name, s.readBytes)
+			}
+		})
+	}
+}
+
 func TestAbandonedHistoryIsCountedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &fakeServer{logs: Logs{History: newHistory(t, "first"), Watermark: 100}, indexed: rangeset.Set{{End: 500}}}

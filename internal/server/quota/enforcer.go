@@ -91,13 +91,9 @@ func (e *Enforcer) updateAccounts(elapsed time.Duration) {
 	if m == nil || len(m.Quotas) == 0 && !e.hasQuotas.Load() {
 		return
 	}
-	names := make([]string, len(m.Quotas))
-	for index, quota := range m.Quotas {
-		names[index] = quota.Name
-	}
 	// The limits apply before the count, which can take a second.
 	accounts := e.installQuotas(m.Quotas, elapsed)
-	counts := e.CountUsage(names)
+	counts := e.CountUsage(m.ListQuotaNames())
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for index, a := range accounts {
