@@ -98,13 +98,7 @@ func (o *operation) countObjectCopies(name string, blobChains []uint32) (int, er
 func (o *operation) countCopies(chainIDs []uint32) (lowest int, mapVersion uint64, err error) {
 	slices.Sort(chainIDs)
 	chainIDs = slices.Compact(chainIDs)
-	requests := make([]copiesRequest, len(chainIDs))
-	failures := make([]error, len(chainIDs))
-	platform.RunParallel(o.client.runtime, len(chainIDs), countConcurrency, func(index int) {
-		attempt := *o
-		attempt.signal = o.client.runtime.NewSignal()
-		_, failures[index] = attempt.callChain(chainIDs[index], &requests[index])
-	})
+	requests, failures := o.requestCopies(chainIDs)
 	lowest = math.MaxInt
 	for index, failure := range failures {
 		if failure != nil {
@@ -114,4 +108,36 @@ func (o *operation) countCopies(chainIDs []uint32) (lowest int, mapVersion uint6
 		mapVersion = max(mapVersion, requests[index].response.MapVersion)
 	}
 	return lowest, mapVersion, nil
+}
+
+func (o *operation) requestCopies(chainIDs []uint32) (requests []copiesRequest, failures []error) {
+	requests, failures = make([]copiesRequest, len(chainIDs)), make([]error, len(chainIDs))
+	platform.RunParallel(o.client.runtime, len(chainIDs), countConcurrency, func(index int) {
+		attempt := *o
+		attempt.signal = o.client.runtime.NewSignal()
+		_, failures[index] = attempt.callChain(chainIDs[index], &requests[index])
+	})
+	return requests, failures
+}
+
+// ListUnreadableBytes returns, by chain ID, an upper bound of the bytes that all of a chain's servers are known to lack,
+// and whose loss is not declared. It omits the chains that have none or do not answer. Any token will do.
+func (c *Client) ListUnreadableBytes(ctx context.Context) map[uint32]uint64 {
+	o := c.startOperation(ctx)
+	m, err := o.waitForMap(0)
+	if err != nil {
+		return nil
+	}
+	chainIDs := make([]uint32, len(m.Chains))
+	for index := range m.Chains {
+		chainIDs[index] = m.Chains[index].ID
+	}
+	unreadable := map[uint32]uint64{}
+	requests, failures := o.requestCopies(chainIDs)
+	for index, request := range requests {
+		if failures[index] == nil && request.response.UnreadableBytes > 0 {
+			unreadable[chainIDs[index]] = request.response.UnreadableBytes
+		}
+	}
+	return unreadable
 }

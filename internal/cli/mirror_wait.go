@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/ops/ingest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -64,19 +65,18 @@ type mirroredFlags struct {
 	incompleteMirrorFlag
 }
 
-// withMirror waits before compare, so that its result is recent, and afterwards, for the objects that were stored meanwhile.
-func (f *mirroredFlags) withMirror(env *environment, store *client.Client, compare func() error) error {
+// requireMirror waits before a comparison, so that its result is recent. It makes config wait again, for the objects that were stored meanwhile.
+func (f *mirroredFlags) requireMirror(env *environment, config *ingest.Config) error {
 	if !f.Mirrored {
-		return compare()
+		return nil
 	}
+	wait := func() error { return waitUntilMirrored(env.ctx, config.Copier.Client, "--mirror-wait", f.MirrorWait) }
+	config.WaitUntilDurable = func() error { return f.checkMirrorError(env, wait()) }
 	// The second wait reports an incomplete mirror.
-	if err := waitUntilMirrored(env.ctx, store, "--mirror-wait", f.MirrorWait); err != nil && !errors.Is(err, client.ErrMirrorIncomplete) {
+	if err := wait(); !errors.Is(err, client.ErrMirrorIncomplete) {
 		return err
 	}
-	if err := compare(); err != nil {
-		return err
-	}
-	return f.checkMirrorError(env, waitUntilMirrored(env.ctx, store, "--mirror-wait", f.MirrorWait))
+	return nil
 }
 
 func waitUntilMirrored(ctx context.Context, store *client.Client, flag string, timeout time.Duration) error {

@@ -55,11 +55,18 @@ func (c *putCommand) Run(env *environment, parsed *kong.Context) error {
 	}
 	return c.copyFile(env, func(copier *transfer.Copier) (transfer.Result, error) {
 		copier.Expected = expected
+		name := c.Name
+		if command != nil {
+			name = c.Path
+		}
+		if err := copier.CheckName(env.ctx, transfer.Tree{}, name); err != nil {
+			return transfer.Result{}, err
+		}
 		switch err := c.configureUploads(copier); {
 		case err != nil:
 			return transfer.Result{}, err
 		case command != nil:
-			return copier.PutCommandOutput(env.ctx, command, env.stdin, env.stderr, c.Path)
+			return copier.PutCommandOutput(env.ctx, command, env.stdin, env.stderr, name)
 		case c.Path == standardStream:
 			return c.putStdin(env, copier)
 		}

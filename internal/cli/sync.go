@@ -187,10 +187,11 @@ func (c *compareCommand) Run(env *environment) error {
 			return err
 		}
 		config.AcceptsDerivedNames = c.AcceptDerivedNames
-		return c.withMirror(env, copier.Client, func() error {
-			summary, err := ingest.Compare(env.ctx, config, c.MinCopies)
-			printSummary(env, c.JSON, summary)
+		if err := c.requireMirror(env, &config); err != nil {
 			return err
-		})
+		}
+		summary, err := ingest.Compare(env.ctx, config, c.MinCopies)
+		printSummary(env, c.JSON, summary)
+		return err
 	})
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -32,7 +34,11 @@ func (s *Server) countCopies(requested cluster.EpochID) (protocol.CopiesResponse
 	for _, peer := range s.topology.Snapshot().ListAnsweringPeers() {
 		reports = append(reports, peer.LastHeartbeat().CopyReport())
 	}
-	return protocol.CopiesResponse{CopyCount: len(protocol.ListCompleteCopies(view.Projection, reports)), MapVersion: status.MapVersion}, nil
+	response := protocol.CopiesResponse{CopyCount: len(protocol.ListCompleteCopies(view.Projection, reports)), UnreadableBytes: math.MaxUint64, MapVersion: status.MapVersion}
+	for _, report := range reports {
+		response.UnreadableBytes = min(response.UnreadableBytes, *cmp.Or(report.MissingBytes, new(uint64)))
+	}
+	return response, nil
 }
 
 // waitForMemberHeartbeats gives the members of a new epoch the time to report in it.

@@ -14,7 +14,7 @@ var (
 // Mutants of repair and restore from the off-site mirror.
 var _ = registerMutants([]mutant{
 	{"R27", "sync trusts its record of a run after a restore", testID{"test/admin", "TestSyncServicesOutlastARestore"}, []edit{
-		{"ops/ingest/runattempt.go", "markerPath, files, losses)", `markerPath, files, "")`},
+		{"ops/ingest/runattempt.go", "markerPath, files, losses, ", `markerPath, files, "", `},
 	}},
 	{"R27", "sync trusts its record of a file after a restore", testID{"test/admin", "TestSyncServicesOutlastARestore"}, []edit{
 		{"ops/ingest/index.go", "x.file.Name() + losses", "x.file.Name()"},

@@ -28,12 +28,15 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 		}
 		if files != nil {
 			err := s.storeRun(ctx, files)
-			if err == nil {
+			if err != nil {
+				err = fmt.Errorf("the marker is not stored: %w", err)
+			} else if err = s.checkStored(files); err != nil {
+				err = fmt.Errorf("the marker is stored, but %w", err)
+			} else {
 				_ = os.Remove(s.index.file.Name()) // A state file that stays is harmless.
 				s.summary.storedFiles = files.computeDigest()
 				return nil
 			}
-			err = fmt.Errorf("the marker is not stored: %w", err)
 			if !errors.Is(err, errTreeChanged) {
 				return err
 			}

@@ -58,6 +58,9 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 	if err == nil {
 		err = r.checkResults()
 	}
+	if err == nil && r.WaitUntilDurable != nil {
+		err = r.WaitUntilDurable()
+	}
 	if err == nil {
 		err = r.checkRoot()
 	}

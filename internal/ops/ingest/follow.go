@@ -285,6 +285,11 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 		f.index.add(entry)
 		f.report(result)
 	}
+	if err == nil && f.gate == nil && !f.config.IsWatching {
+		f.mutex.Lock()
+		f.bound.add(transfer.Entry{Path: entry.Path, Version: entry.Version})
+		f.mutex.Unlock()
+	}
 	// Without a marker, every version that settles must be stored.
 	if f.gate != nil && (err == nil || errors.Is(err, transfer.ErrSourceChanged)) {
 		key := hashPath(entry.Path)
@@ -298,6 +303,9 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 // storeFile stores entry of a run without a marker under its name or, if that has other bytes, under its derived name.
 func (f *follower) storeFile(entry transfer.Entry) (FileResult, error) {
 	putEntry := func(name string) (FileResult, error) {
+		if err := f.Copier.CheckName(f.ctx, f.tree, name); err != nil {
+			return FileResult{}, err
+		}
 		if err := f.checkUploadWithoutMarker(f.ctx, name); err != nil {
 			f.group.Stop(err)
 			return FileResult{}, f.ctx.Err()

@@ -26,6 +26,8 @@ type Config struct {
 	Filter          Filter
 	// AcceptsDerivedNames lets Compare succeed for a file whose name holds an earlier version.
 	AcceptsDerivedNames bool
+	// WaitUntilDurable may be nil. Compare calls it once every file is equal, before its last check of the directory.
+	WaitUntilDurable func() error
 	// OnResult receives one result at a time. One that recurs for a file is passed once.
 	OnResult func(FileResult)
 }

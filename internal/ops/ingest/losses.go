@@ -1,12 +1,13 @@
 package ingest
 
-// A local record of what is stored holds only until the cluster declares a loss. See journal/bugs/sync-after-restore.md.
+// A local record of what is stored holds only until the cluster declares a loss, or knows of one. See journal/bugs/sync-after-restore.md.
 
 import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -15,6 +16,12 @@ import (
 
 // lossRefreshInterval bounds the requests of a watching Sync or SyncRuns, each of which goes to several servers.
 const lossRefreshInterval = 20 * time.Second
+
+const (
+	// damageRefreshInterval is longer, because that request goes to every chain.
+	damageRefreshInterval = 5 * time.Minute
+	damageTimeout         = 2 * time.Second
+)
 
 var errLossDeclared = errors.New("the cluster was restored or has declared a loss, so each file will be compared again")
 
@@ -42,6 +49,17 @@ func fetchLossDigest(ctx context.Context, store *client.Client) (string, error) 
 	return string(digest[:]), err
 }
 
+// fetchDamageDigest returns a value that changes with the bytes that no server of a chain has, before their loss is declared.
+// It is empty if the chains that answer know none.
+func fetchDamageDigest(ctx context.Context, store *client.Client) (digest string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, damageTimeout)
+	defer cancel()
+	if unreadable := store.ListUnreadableBytes(ctx); len(unreadable) > 0 {
+		digest = fmt.Sprint(unreadable)
+	}
+	return digest, nil
+}
+
 // applyLosses discards what s knows to be stored, if the cluster's losses have changed. No upload may be running.
 func (s *syncer) applyLosses(ctx context.Context) error {
 	losses, err := fetchLossDigest(ctx, s.Copier.Client)
@@ -63,23 +81,23 @@ func (f *follower) stopOnLoss(ctx context.Context) {
 	}
 }
 
-// lossCache shares the result of fetchLossDigest among the runs. It is safe for concurrent use.
-type lossCache struct {
+// digestCache shares a digest of the cluster's state among the runs. It is safe for concurrent use.
+type digestCache struct {
 	mutex     sync.Mutex
 	digest    string
 	fetchTime time.Time
 }
 
-// fetchDigest may return a digest that is lossRefreshInterval old. A run that is recorded with that is compared once more.
-func (c *lossCache) fetchDigest(ctx context.Context, store *client.Client) (string, error) {
+// fetchDigest may return a result of fetch that is maxAge old. A run that is recorded with that is compared once more.
+func (c *digestCache) fetchDigest(ctx context.Context, store *client.Client, maxAge time.Duration, fetch func(context.Context, *client.Client) (string, error)) (string, error) {
 	c.mutex.Lock()
-	digest, isFresh := c.digest, time.Since(c.fetchTime) < lossRefreshInterval
+	digest, isFresh := c.digest, time.Since(c.fetchTime) < maxAge
 	c.mutex.Unlock()
 	if isFresh {
 		return digest, nil
 	}
-	digest, err := fetchLossDigest(ctx, store)
-	if err == nil {
+	digest, err := fetch(ctx, store)
+	if err == nil && ctx.Err() == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.digest, c.fetchTime = digest, time.Now()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // newRunConfig returns the configuration of a single pass over run.
@@ -81,16 +83,17 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	start := time.Now()
 	files, markerPath, err := computeTreeDigest(ctx, config)
 	attempt.scanDuration = time.Since(start)
-	losses, lossErr := s.losses.fetchDigest(ctx, s.Copier.Client)
+	losses, lossErr := s.losses.fetchDigest(ctx, s.Copier.Client, lossRefreshInterval, fetchLossDigest)
+	damage, _ := s.damage.fetchDigest(ctx, s.Copier.Client, damageRefreshInterval, fetchDamageDigest) // It does not fail.
 	// An outage does not revoke the previous result.
-	if attempt.isUnchanged = err == nil && files == run.files && (lossErr != nil || losses == run.losses); attempt.isUnchanged {
+	if attempt.isUnchanged = err == nil && files == run.files && (lossErr != nil || losses+damage == run.losses); attempt.isUnchanged {
 		return
 	}
 	result := RunResult{Path: run.path, Name: config.Name}
 	if err = cmp.Or(err, lossErr); err == nil {
-		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, markerPath, files, losses)
+		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, markerPath, files, losses, damage != "")
 	}
-	run.losses = losses
+	run.losses = losses + damage
 	run.files = fingerprint{}
 	switch {
 	case err == nil:
@@ -111,8 +114,8 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 }
 
 // syncUnlessRecorded is Sync, unless the state directory has files as the digest of the stored run, and losses as that of the cluster.
-// The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
-func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath string, files fingerprint, losses string) (Status, Summary, error) {
+// No record counts while the cluster hasDamage. The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
+func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath string, files fingerprint, losses string, hasDamage bool) (Status, Summary, error) {
 	if config.IsDryRun {
 		summary, err := Sync(ctx, config)
 		return StatusPlanned, summary, err
@@ -121,7 +124,7 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath strin
 	if err != nil {
 		return StatusFailed, Summary{}, err
 	}
-	if recorded, err := os.ReadFile(recordPath); err == nil && string(recorded) == string(files[:])+losses {
+	if recorded, err := os.ReadFile(recordPath); err == nil && !hasDamage && string(recorded) == string(files[:])+losses {
 		// The lookup covers a loss that is not declared yet. Sync repairs or reports any other failure of it.
 		_, err := config.Copier.Client.StatObject(ctx, config.Name+"/"+markerPath)
 		if err == nil {
@@ -132,6 +135,9 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath strin
 		}
 	}
 	summary, err := Sync(ctx, config)
+	if errors.Is(err, client.ErrDataLost) {
+		_ = os.Remove(recordPath) // It need not exist.
+	}
 	if err != nil {
 		return StatusFailed, summary, err
 	}
@@ -139,4 +145,21 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath strin
 		config.OnNotice(fmt.Sprintf("cannot record that it is stored, so the next start will compare it again: %v", err))
 	}
 	return StatusStored, summary, nil
+}
+
+// checkRunsStored is the last step of a single pass that has stored every run. It fails if a run has appeared or changed meanwhile.
+func (s *runScheduler) checkRunsStored(ctx context.Context) error {
+	found, err := s.finder.findRuns()
+	if err != nil || s.IsDryRun {
+		return err
+	}
+	for _, directory := range found {
+		run := cmp.Or(s.runs[directory.path], &trackedRun{path: directory.path})
+		if files, _, err := computeTreeDigest(ctx, s.newRunConfig(run)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if err == nil && files != run.files {
+			return protocol.Errorf(protocol.Unwritten, "run %q has appeared or changed during the pass", run.path)
+		}
+	}
+	return nil
 }

@@ -38,7 +38,8 @@ type RunResult struct {
 	// Path is relative to the root, with slashes.
 	Path string `json:"run"`
 	Name string `json:"name"`
-	// Status is StatusEqual for a run that has not changed since this state directory recorded it as stored, if no loss was declared since.
+	// Status is StatusEqual for a run that has not changed since this state directory recorded it as stored, if no loss was declared since
+	// and the cluster knows no unreadable bytes.
 	Status Status `json:"status"`
 	Summary
 	// Err says why the run is waiting or has failed.
@@ -60,7 +61,7 @@ type trackedRun struct {
 	result     RunResult
 	dueTime    time.Time
 	retryDelay time.Duration
-	// files is the digest of the tree for which result is final, or zero. losses is the cluster's digest from before that result.
+	// files is the digest of the tree for which result is final, or zero. losses has the cluster's digests from before that result.
 	files  fingerprint
 	losses string
 	// problems has the last reported error of each file.
@@ -84,11 +85,11 @@ type runAttempt struct {
 // runScheduler is the state of one SyncRuns. Only the task of that call uses runs and nextRank.
 type runScheduler struct {
 	RunsConfig
-	finder   *runFinder
-	runs     map[string]*trackedRun
-	nextRank int
-	finished chan *runAttempt
-	losses   lossCache
+	finder         *runFinder
+	runs           map[string]*trackedRun
+	nextRank       int
+	finished       chan *runAttempt
+	losses, damage digestCache
 	// reportMutex serializes OnResult and OnRunResult.
 	reportMutex sync.Mutex
 }
@@ -117,7 +118,10 @@ func SyncRuns(ctx context.Context, config RunsConfig) error {
 		if passCount := s.startPasses(ctx); s.IsWatching {
 			scanTimer = time.After(time.Until(nextScanTime))
 		} else if passCount == 0 {
-			return s.checkRunResults()
+			if err := s.checkRunResults(); err != nil {
+				return err
+			}
+			return s.checkRunsStored(ctx)
 		}
 		select {
 		case attempt := <-s.finished:

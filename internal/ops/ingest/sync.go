@@ -54,7 +54,7 @@ type syncer struct {
 	losses string
 	// gate is nil without a marker.
 	gate *markerGate
-	// bound has the files that this process has stored or compared since the marker appeared.
+	// bound has the files that this process has stored or compared since the marker appeared, or in a single pass without one.
 	bound fingerprintSet
 	// claimed is nil, or the last list whose files may get their names.
 	claimed *listing
@@ -190,7 +190,24 @@ func (s *syncer) synchronize(ctx context.Context) error {
 	if err := s.follow(ctx); err != nil {
 		return err
 	}
-	return s.checkResults()
+	if err := s.checkResults(); err != nil {
+		return err
+	}
+	if err := s.checkStored(s.bound); err != nil {
+		return protocol.Errorf(protocol.Unwritten, "%v", err)
+	}
+	return nil
+}
+
+// checkStored is the last step before a success. It fails with errTreeChanged for a selected file that is not in stored.
+// A file that has vanished has no bytes that are missing from the cluster.
+func (s *syncer) checkStored(stored fingerprintSet) error {
+	for entry := range s.walk(".", nil, nil) {
+		if !stored.contains(entry) && !errors.Is(entry.Err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path)
+		}
+	}
+	return nil
 }
 
 // connect finds a wrong token or name at the start, and not when the first file has settled.

@@ -74,6 +74,9 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 			put := func(ctx context.Context) (result Result, err error) {
 				err = entry.Err
 				if err == nil {
+					err = c.CheckName(ctx, tree, name+"/"+entry.Path)
+				}
+				if err == nil {
 					// The version at the time of reading counts, not the listed one.
 					entry.acceptsAnyVersion = true
 					result, err = c.PutEntry(ctx, tree, entry, name+"/"+entry.Path)

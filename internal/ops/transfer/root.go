@@ -24,6 +24,7 @@ type Tree struct {
 	// root is nil on Windows.
 	root     *os.File
 	rootInfo fs.FileInfo
+	names    *nameChecker
 }
 
 // OpenTree follows symbolic links in directory itself. A Tree follows none below it. The caller closes it.
@@ -44,7 +45,7 @@ func OpenTree(directory string) (Tree, error) {
 	if err != nil {
 		return Tree{}, err
 	}
-	tree := Tree{Root: rootPath, root: root}
+	tree := Tree{Root: rootPath, root: root, names: &nameChecker{}}
 	tree.rootInfo, err = root.Stat()
 	if err != nil || runtime.GOOS == "windows" {
 		tree.Close()

@@ -1,0 +1,83 @@
+//go:build long
+
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/ops/ingest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+func testCompareSeesChangeDuringWait(s *shell) {
+	s.writeFiles(map[string]string{"run/a": "1"})
+	s.run("put", "-r", "run", "waiting")
+	config := s.newIngestConfig("waiting", func(ingest.FileResult) {})
+	config.WaitUntilDurable = func() error {
+		s.writeFiles(map[string]string{"run/late": "2"})
+		return nil
+	}
+	_, err := ingest.Compare(s.Context(), config, 2)
+	checkContains(s, fmt.Sprint(err), `"late" is new, modified or unreadable`)
+}
+
+func testSyncSeesChangeAfterLastUpload(s *shell) {
+	for index, marker := range []string{"", "done"} {
+		s.writeFiles(map[string]string{"run/done": ""})
+		config := ingest.SyncConfig{Marker: marker, Config: s.newIngestConfig(fmt.Sprint("last-", index), func(result ingest.FileResult) {
+			if result.Path == "done" {
+				s.writeFiles(map[string]string{fmt.Sprint("run/late-", index): "2"})
+			}
+		})}
+		if _, err := ingest.Sync(s.Context(), config); !errors.Is(err, client.ErrUnwritten) {
+			s.Errorf("marker=%q: error = %v, expected ErrUnwritten", marker, err)
+		}
+	}
+
+	s.writeFiles(map[string]string{"root/first/done": ""})
+	config := ingest.RunsConfig{Pattern: "*", ParallelCount: 1, OnRunResult: func(ingest.RunResult) { s.writeFiles(map[string]string{"root/first/late": "2"}) }}
+	config.SyncConfig = ingest.SyncConfig{Marker: "done", Config: s.newIngestConfig("last-runs", func(ingest.FileResult) {})}
+	config.Directory = s.resolvePath("root")
+	checkContains(s, fmt.Sprint(ingest.SyncRuns(s.Context(), config)), `"first" has appeared or changed`)
+}
+
+func testNameIsObjectOrDirectory(s *shell) {
+	s.writeFiles(map[string]string{"run/sub/a": "1", "run/done": "", "notes": "2", "other/sub": "3", "other/done": ""})
+	s.run("put", "-r", "run", "both/run")
+	s.run("put", "notes", "both/notes")
+	for arguments, expected := range map[string]string{
+		"put notes both/run":    "is a directory",
+		"put both -- true":      "is a directory",
+		"put -r other both/run": "is a directory",
+		"sync other both/run --merge --marker done --settle 0s": "is a directory",
+		"put notes both/notes/a/b":                              `below the object "both/notes"`,
+		"put -r run both/notes":                                 `below the object "both/notes"`,
+		"sync run both/notes --marker done --settle 0s":         `below the object "both/notes"`,
+		"sync run both/notes --assume-complete --settle 0s":     `below the object "both/notes"`,
+	} {
+		s.startCommand(strings.Fields(arguments)...).requireExit("invalid argument", expected)
+	}
+	checkEqual(s, "names", s.listNames("-r", "both"), "both/notes|both/run/.sync-run|both/run/done|both/run/sub/a")
+
+	_, err := s.connect().PutObject(s.Context(), "both/run", strings.NewReader("2"))
+	testutil.RequireNoError(s, err)
+	s.run("put", "notes", "both/run")
+	s.run("put", "-r", "run", "both/run")
+}
+
+func TestSyncRestoresARecordedRunThatNoServerCanRead(t *testing.T) {
+	t.Parallel()
+	s := &mirrorShell{shell: newShell(t, startCluster(t, 1))}
+	content := generateContent(1, 200_000)
+	s.writeFiles(map[string]string{"root/run/reads": content, "root/run/done": ""})
+	s.startCommand(s.newRunsSync("lab").Args[1:]...).requireExit("")
+	s.damageEverywhere(content)
+	s.newCommand("verify").waitForExit()
+	testutil.WaitUntilTrue(t, "the chain reports unreadable bytes", func() bool { return len(s.connect().ListUnreadableBytes(t.Context())) > 0 })
+	s.startCommand(s.newRunsSync("lab").Args[1:]...).requireExit("")
+	checkEqual(t, "the file is readable", s.run("get", "lab/run/reads", "-") == content, true)
+}
