@@ -89,7 +89,7 @@ type ChainStatus struct {
 	RepairSeconds *float64 `json:"repair_seconds,omitempty"`
 	// HasUnidentifiedLoss is true if a server applies a waiver for records that were lost together with their names.
 	HasUnidentifiedLoss bool `json:"has_unidentified_loss,omitempty"`
-	// Alarms are conditions that need an operator. One that concerns a single server starts with its name.
+	// Alarms are conditions that need an operator. Each starts with the name of the server that reports it.
 	Alarms []string `json:"alarms,omitempty"`
 }
 
@@ -138,7 +138,9 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 			}
 		}
 	}
-	status.addWaivers(chain, received)
+	status.HasUnidentifiedLoss = len(chain.WaivedEpochs) > 0 || slices.ContainsFunc(received, func(report *ServerStatus) bool {
+		return slices.ContainsFunc(report.UnidentifiedLosses, func(loss protocol.LossStatus) bool { return loss.IsWaived })
+	})
 	if projection == nil {
 		return status
 	}
@@ -154,25 +156,6 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 		}
 	}
 	return status
-}
-
-// addWaivers reports the waivers of chain that the servers apply, and raises an alarm for one that none of them applies any more.
-func (s *ChainStatus) addWaivers(chain *cluster.Chain, reports []*ServerStatus) {
-	s.HasUnidentifiedLoss = len(chain.WaivedEpochs) > 0 || slices.ContainsFunc(reports, func(report *ServerStatus) bool {
-		return slices.ContainsFunc(report.UnidentifiedLosses, func(loss protocol.LossStatus) bool { return loss.IsWaived })
-	})
-	for _, loss := range slices.Concat(protocol.ListUnwaivedLosses(reports)...) {
-		if !loss.WasWaived {
-			continue
-		}
-		cause := "no longer applies, because records were lost or restored since"
-		if slices.ContainsFunc(chain.ListFormerlyWaivedRanges(loss.Epoch), loss.Range.Overlaps) {
-			cause = "is from an earlier release, or precedes another loss"
-		}
-		s.Alarms = append(s.Alarms, fmt.Sprintf("the waiver of %v %s, so new names, new keys and listings fail; run `chainstore verify`, and repeat `chainstore admin declare-lost range %d --waive-proof`",
-			loss.UnidentifiedLoss, cause, chain.ID))
-		return
-	}
 }
 
 // describeSeal describes a provisional seal of projection.

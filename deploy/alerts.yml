@@ -200,7 +200,20 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No server reaches a registry quorum, so no chain can replace a failed member."
+          summary: "No server reaches a registry quorum that has the cluster map, so no chain can replace a failed member."
+
+      - alert: ChainstoreRegistryNodeDown
+        expr: max by (node) (chainstore_registry_node_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Registry node {{ $labels.node }} does not count towards a quorum. `chainstore status` prints why."
+
+      - alert: ChainstoreRegistryCertificateExpiring
+        expr: min by (node) (chainstore_registry_certificate_expiry_timestamp_seconds) - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of registry node {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
 
       - alert: ChainstoreRegistryFull
         expr: max(chainstore_registry_full) == 1

@@ -178,6 +178,7 @@ func (s *Server) Run() error {
 	s.tasks.Go(s.topology.RefreshStoredMap)
 	s.tasks.Go(s.manager.Run)
 	s.tasks.Go(s.repairer.Run)
+	s.tasks.Go(func() { s.waivers.RunAlarm(s.tasks) })
 	s.store.StartArchiver()
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		s.repairer.StartScrubbers(rate)

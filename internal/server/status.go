@@ -57,6 +57,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	}
 	status.LostEpochs = s.listLostEpochs(view.History)
 	status.UnidentifiedLosses = s.waivers.ListLosses(view.History, snapshot.Chain)
+	status.Alarms = s.waivers.ListAlarms(status.UnidentifiedLosses)
 	for _, seal := range view.History.ProvisionalSeals() {
 		if s.epochs.FindReplica(view.History.FindID(seal.Epoch)) != nil {
 			status.WitnessedEpochs = append(status.WitnessedEpochs, seal.Epoch)

@@ -249,6 +249,23 @@ func TestR8RestoredServerDoesNotReturnASupersededObject(t *testing.T) {
 	})
 }
 
+func TestLossWithoutAWaiverRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.storeObjectAndLoseItsLog()
+		s.sleep(observationDuration)
+		s.sendObjectRead("object").expectError(protocol.DataLost)
+		for _, m := range s.machines {
+			expectEqual(s, "the alarm of "+m.name+" names the waiver", strings.Contains(strings.Join(m.getStatus().Alarms, ""), "--waive-proof"), true)
+		}
+		s.waiveLosses()
+		s.expectAbsence("object", true)
+		for _, m := range s.machines {
+			expectEqual(s, "alarm count of "+m.name, len(m.getStatus().Alarms), 0)
+		}
+	})
+}
+
 func TestR8WaiverOfAnEarlierReleaseMustBeRepeated(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

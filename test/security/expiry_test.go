@@ -139,3 +139,26 @@ func TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiryOfARegistryCertificateIsReported(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	name := c.Inventory.Registry.Nodes[0].Name
+	token := createToken(t, c, "monitor.token", "--role=read")
+	waitForMetric := func(metric string, expected float64) {
+		t.Helper()
+		line := fmt.Sprintf("\nchainstore_registry_%s{node=%q} %g\n", metric, name, expected)
+		testutil.WaitUntilTrue(t, "the metrics have"+line, func() bool { return strings.Contains(fetchPage(t, c, 0, token, "GET /metrics"), line) })
+	}
+	expiry := time.Now().Add(time.Hour)
+	reissueCertificate(t, c, name, func(certificate *x509.Certificate) { certificate.NotAfter = expiry })
+	waitForMetric("certificate_expiry_timestamp_seconds", float64(expiry.Unix()))
+	waitForMetric("node_up", 1)
+
+	installCertificate(t, c, name, func(certificate *x509.Certificate) { certificate.NotAfter = time.Now().Add(shortLifetime) })
+	waitForMetric("node_up", 0)
+	testutil.WaitUntilTrue(t, "the status advises a renewal", func() bool {
+		status := c.Run("status")
+		return strings.Contains(status, "renew-certificates "+name) && strings.Contains(status, "degraded")
+	})
+}

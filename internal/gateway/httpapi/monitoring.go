@@ -2,9 +2,14 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
+	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -17,8 +22,23 @@ func (h *handler) serveHealth(x *exchange) error {
 	return x.sendJSON(http.StatusOK, map[string]string{"status": "ok"})
 }
 
+// maxScrapeCount bounds the concurrent scrapes, which bypass admission.
+const maxScrapeCount = 16
+
+// serveMetrics omits the quotas outside the token's scopes, including that of the lab above an instrument.
 func (h *handler) serveMetrics(x *exchange) error {
-	h.metricsHandler.ServeHTTP(responseAdapter{x}, x.Request)
+	defer h.scrapeCount.Add(-1)
+	if h.scrapeCount.Add(1) > maxScrapeCount {
+		return protocol.Errorf(protocol.Unavailable, "%d scrapes are in progress", maxScrapeCount)
+	}
+	getStatus := func() protocol.ServerStatus {
+		status := h.Status()
+		status.Quotas = slices.DeleteFunc(slices.Clone(status.Quotas), func(quota protocol.QuotaStatus) bool { return !x.Principal.CoversName(quota.Name) })
+		return status
+	}
+	scoped := prometheus.NewRegistry()
+	scoped.MustRegister(metrics.NewCollector(getStatus, h.ClusterMap, h.CertificateExpiry))
+	promhttp.HandlerFor(prometheus.Gatherers{scoped, h.metrics}, promhttp.HandlerOpts{}).ServeHTTP(responseAdapter{x}, x.Request)
 	return nil
 }
 

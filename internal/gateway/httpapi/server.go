@@ -5,11 +5,11 @@ package httpapi
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
@@ -25,6 +25,8 @@ type Config struct {
 	Status func() protocol.ServerStatus
 	// ProbeRegistry is called once per scrape. It may be nil.
 	ProbeRegistry metrics.RegistryProbe
+	// ProbeRegistryNodes is also called once per scrape, and may be nil.
+	ProbeRegistryNodes metrics.RegistryNodeProbe
 	// VerifyToken is nil on a cluster without credentials, where every caller is an admin.
 	VerifyToken func(token string) (access.Principal, error)
 	// CertificateExpiry is nil on a cluster without credentials.
@@ -33,10 +35,12 @@ type Config struct {
 
 type handler struct {
 	Config
-	routes         []route
-	metricsHandler http.Handler
-	statusPage     *statuspage.Page
-	usageSurveys   usageSurveyGroup
+	routes []route
+	// metrics has the collectors that show every token the same.
+	metrics      *prometheus.Registry
+	scrapeCount  atomic.Int32
+	statusPage   *statuspage.Page
+	usageSurveys usageSurveyGroup
 }
 
 // NewHandler returns the handler for a server of config.Gateway.
@@ -47,16 +51,15 @@ func newHandler(config Config) *handler {
 		Config:     config,
 		routes:     apiRoutes,
 		statusPage: statuspage.New(config.Client),
+		metrics:    prometheus.NewRegistry(),
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		metrics.NewCollector(config.Status, config.ClusterMap, config.CertificateExpiry),
+	h.metrics.MustRegister(
 		config.ProbeRegistry,
+		config.ProbeRegistryNodes,
 		config.Metrics,
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
-	h.metricsHandler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16})
 	return h
 }
 

@@ -116,7 +116,7 @@ func TestProblemsComeFirstInLargeCluster(t *testing.T) {
 		expectInOrder(t, actual,
 			"Chain 332", "epoch 4 is provisional", "waits for s", "chainstore admin x", "no registry quorum",
 			"Chain 100", "2 of 3 copies", "and 96 more", "server-23 is repairing, 5.0 GB of 0 B missing, about 10 min left",
-			"231<small> of 333", "<table>", "?chain=332", "?chain=100", "?chain=199", `?chain=7"`, `?chain=0"`)
+			">0<small> of 333", "<table>", "?chain=332", "?chain=100", "?chain=199", `?chain=7"`, `?chain=0"`)
 	})
 }
 

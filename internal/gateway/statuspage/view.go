@@ -135,7 +135,7 @@ func (v *clusterView) listProblemsBeside(chain *chainView) []health.Problem {
 // ChainsBySeverity returns the chains with the most severe state first.
 func (v *clusterView) ChainsBySeverity() []*chainView {
 	return slices.SortedStableFunc(slices.Values(v.Chains), func(a, b *chainView) int {
-		return cmp.Compare(b.State.Severity, a.State.Severity)
+		return cmp.Or(cmp.Compare(b.State.Severity, a.State.Severity), cmp.Compare(min(len(b.Problems), 1), min(len(a.Problems), 1)))
 	})
 }
 

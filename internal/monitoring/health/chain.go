@@ -85,8 +85,14 @@ var absenceLabels = []string{StateUnavailable, StateReadOnly, StateDegraded, "ab
 func AssessChains(status client.Status) (chains []Chain) {
 	reports := IndexReports(status)
 	uses := countDisksByFilesystem(status.Chains, reports)
+	isRegistryUnusable := preventsEpochChanges(status.Registry)
 	for _, chain := range status.Chains {
-		chains = append(chains, assessChain(chain, reports, uses))
+		assessed := assessChain(chain, reports, uses)
+		// The chain would not survive the next crash. FindClusterProblems states the cause.
+		if label := assessed.State.Label; isRegistryUnusable && (label == StateHealthy || label == StateRepairing) {
+			assessed.State = Condition{StateDegraded, SeverityNotice}
+		}
+		chains = append(chains, assessed)
 	}
 	return chains
 }

@@ -75,11 +75,13 @@ func FindClusterProblems(status client.Status) (problems []Problem) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.CertificateErrors)) {
-		problems = append(problems, Problem{Condition{"certificate", SeverityCritical}, fmt.Sprintf(
-			"the certificate of %s is unusable: %s. Check its clock, or run this and copy the new node.pem to its host:\nchainstore admin renew-certificates %s",
-			name, status.CertificateErrors[name], name)})
+		problems = append(problems, Problem{Condition{"certificate", SeverityCritical}, formatCertificateProblem(name, status.CertificateErrors[name])})
 	}
 	return slices.Concat(problems, findMirrorProblems(status), findCapacityProblems(status), findRegistryProblems(status.Registry))
+}
+
+func formatCertificateProblem(name, cause string) string {
+	return fmt.Sprintf("the certificate of %s is unusable: %s. Check its clock, or run this and copy the new node.pem to its host:\nchainstore admin renew-certificates %[1]s", name, cause)
 }
 
 // joinNames lists the first names and counts the rest.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -11,14 +12,24 @@ import (
 // nearQuotaFraction is the share of its quota at which the registry is reported.
 const nearQuotaFraction = 0.8
 
+// preventsEpochChanges reports whether nodes show that no chain can replace a failed member.
+func preventsEpochChanges(nodes []client.RegistryNode) bool {
+	return len(nodes) > 0 && slices.ContainsFunc(findRegistryProblems(nodes), func(problem Problem) bool { return problem.Severity == SeverityCritical })
+}
+
 // findRegistryProblems returns the most severe problem first.
 func findRegistryProblems(nodes []client.RegistryNode) (problems []Problem) {
 	const consequence = "a chain works until a member fails or restarts, and then waits for the registry"
 	const startAdvice, quotaAdvice = "\nStart the registry nodes that are down, and read their logs.", "\nRebuild the registry as the runbook says, which drops old maps."
 	var nonVoters, nearQuota, disagreeing []string
-	isFull := false
+	isFull, emptyCount, refusedCount := false, 0, 0
 	for _, node := range nodes {
-		if node.Role != "voter" {
+		if node.IsEmpty && node.Role == "voter" {
+			emptyCount++
+		}
+		if node.CertificateError != "" {
+			refusedCount++
+		} else if node.Role != "voter" {
 			nonVoters = append(nonVoters, node.Name+" ("+node.Role+")")
 		} else if node.IsLeaderless {
 			nonVoters = append(nonVoters, node.Name+" (no leader)")
@@ -37,6 +48,19 @@ func findRegistryProblems(nodes []client.RegistryNode) (problems []Problem) {
 	if isFull {
 		addProblem(SeverityCritical, "the registry has reached its quota (etcd alarm NOSPACE): "+consequence+quotaAdvice)
 	}
+	if 2*emptyCount > len(nodes) {
+		addProblem(SeverityCritical, "the registry has no cluster map: "+consequence+
+			"\nIf the data directories of its nodes are not mounted, stop every node, mount them, and start the nodes. If they are lost, rebuild the registry as the runbook says.")
+	}
+	for _, node := range nodes {
+		if node.CertificateError != "" {
+			severity := SeverityWarning
+			if 2*(refusedCount+len(nonVoters)) >= len(nodes) {
+				severity = SeverityCritical
+			}
+			addProblem(severity, formatCertificateProblem(node.Name, node.CertificateError))
+		}
+	}
 	if 2*len(nonVoters) >= len(nodes) {
 		addProblem(SeverityCritical, "no registry quorum is known: "+consequence+startAdvice)
 	} else if len(nonVoters) > 0 {
@@ -49,5 +73,6 @@ func findRegistryProblems(nodes []client.RegistryNode) (problems []Problem) {
 	if !isFull && len(nearQuota) > 0 {
 		addProblem(SeverityWarning, "the registry is near its quota: "+joinNames(nearQuota)+quotaAdvice)
 	}
+	slices.SortStableFunc(problems, func(a, b Problem) int { return int(b.Severity - a.Severity) })
 	return problems
 }

@@ -17,6 +17,8 @@ func TestRegistryProblems(t *testing.T) {
 		"at 80%":         {client.RegistryNode{SizeBytes: 80, QuotaBytes: 100}, "near its quota: r (80 B of 100 B)"},
 		"different keys": {client.RegistryNode{HasDifferentKeys: true}, "have different keys"},
 		"full":           {client.RegistryNode{SizeBytes: 100, QuotaBytes: 100, IsFull: true}, "has reached its quota"},
+		"empty":          {client.RegistryNode{IsEmpty: true}, "has no cluster map"},
+		"certificate":    {client.RegistryNode{CertificateError: "expired"}, "renew-certificates r"},
 		"no leader":      {client.RegistryNode{IsLeaderless: true}, "no registry quorum"},
 	} {
 		testCase.node.Name = "r"
@@ -24,6 +26,25 @@ func TestRegistryProblems(t *testing.T) {
 		actual := FindClusterProblems(client.Status{Registry: []client.RegistryNode{testCase.node}})
 		if len(actual) != min(len(testCase.expected), 1) || len(actual) == 1 && !strings.Contains(actual[0].Text, testCase.expected) {
 			t.Errorf("%s: problems = %v, expected %q", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestChainIsNotHealthyWithoutAUsableRegistry(t *testing.T) {
+	voter, empty, expired := client.RegistryNode{Role: "voter"}, client.RegistryNode{Role: "voter", IsEmpty: true}, client.RegistryNode{Role: "voter", CertificateError: "expired"}
+	member := client.MemberStatus{Reachable: true}
+	chain := client.ChainStatus{Epoch: 1, Writable: true, Members: []client.MemberStatus{member, member, member}}
+	for _, testCase := range []struct {
+		nodes    []client.RegistryNode
+		expected string
+	}{
+		{[]client.RegistryNode{voter, voter, empty}, StateHealthy},
+		{[]client.RegistryNode{voter, voter, expired}, StateHealthy},
+		{[]client.RegistryNode{voter, empty, empty}, StateDegraded},
+		{[]client.RegistryNode{voter, expired, {Role: "unreachable"}}, StateDegraded},
+	} {
+		if actual := AssessChains(client.Status{Registry: testCase.nodes, Chains: []client.ChainStatus{chain}})[0].State.Label; actual != testCase.expected {
+			t.Errorf("nodes=%+v: state = %s, expected %s", testCase.nodes, actual, testCase.expected)
 		}
 	}
 }

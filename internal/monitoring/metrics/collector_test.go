@@ -51,7 +51,7 @@ func gatherText(t *testing.T, status protocol.ServerStatus, certificateExpiry fu
 	requests := NewRequests()
 	requests.Observe("append", "201", time.Millisecond)
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(NewCollector(func() protocol.ServerStatus { return status }, getClusterMap, certificateExpiry), requests, RegistryProbe(probeRegistry))
+	registry.MustRegister(NewCollector(func() protocol.ServerStatus { return status }, getClusterMap, certificateExpiry), requests, RegistryProbe(probeRegistry), RegistryNodeProbe(probeRegistryNodes))
 	families, err := registry.Gather()
 	if err != nil {
 		t.Fatalf("Gather: %v", err)
@@ -67,6 +67,11 @@ func gatherText(t *testing.T, status protocol.ServerStatus, certificateExpiry fu
 
 func probeRegistry(time.Duration) (protocol.RegistryNode, error) {
 	return protocol.RegistryNode{SizeBytes: 70, QuotaBytes: 80}, nil
+}
+
+func probeRegistryNodes(time.Duration) []protocol.RegistryNode {
+	voter := protocol.RegistryNode{Name: "r0", Role: "voter", CertificateExpiry: time.Unix(3000, 0)}
+	return []protocol.RegistryNode{voter, voter, {Name: "r1", Role: "voter", CertificateError: "expired"}}
 }
 
 // getClusterMap returns 8 chains of 8,192 slots. Chain 4 has handed 192 of its slots over.
@@ -102,6 +107,9 @@ func TestCollectorExportsStatus(t *testing.T) {
 		`chainstore_append_duration_seconds_sum{chain="4",server="s"} 90`,
 		`chainstore_certificate_expiry_timestamp_seconds{chain="4",server="s"} 2000`,
 		`chainstore_registry_size_bytes 70`,
+		`chainstore_registry_node_up{node="r0"} 1`,
+		`chainstore_registry_node_up{node="r1"} 0`,
+		`chainstore_registry_certificate_expiry_timestamp_seconds{node="r0"} 3000`,
 		`chainstore_registry_quota_bytes 80`,
 		`chainstore_http_requests_total{operation="append",outcome="201"} 1`,
 	} {

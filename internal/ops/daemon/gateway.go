@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
@@ -44,6 +46,13 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 		return nil
 	}
 	httpConfig := httpapi.Config{Gateway: gateway, Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum}
+	// A scrape of all nodes costs each a handshake, so only one chain's servers make it.
+	httpConfig.ProbeRegistryNodes = func(timeout time.Duration) []protocol.RegistryNode {
+		if m := storageServer.ClusterMap(); m == nil || m.Chains[0].FindServer(config.Name) == nil {
+			return nil
+		}
+		return registryClient.ListNodes(timeout)
+	}
 	if config.Credentials != nil {
 		httpConfig.VerifyToken = config.Credentials.VerifyToken
 		httpConfig.CertificateExpiry = config.Credentials.Expiry

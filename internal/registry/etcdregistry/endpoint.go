@@ -24,7 +24,9 @@ import (
 
 // endpoint is the connection to one etcd node. It is safe for concurrent use.
 type endpoint struct {
-	name string
+	name, hostPort string
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
 	// dial returns a new, idle connection.
 	dial func() (*grpc.ClientConn, error)
 
@@ -38,12 +40,16 @@ func openEndpoint(text string, tlsConfig *tls.Config, onConnect func()) (*endpoi
 	if !hasName {
 		name, address = "", name
 	}
-	dial := func() (*grpc.ClientConn, error) { return dialWithCallback(address, tlsConfig, onConnect) }
+	hostPort, tlsConfig, err := parseAddress(address, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	dial := func() (*grpc.ClientConn, error) { return dialWithCallback(hostPort, tlsConfig, onConnect) }
 	conn, err := dial()
 	if err != nil {
 		return nil, err
 	}
-	return &endpoint{name: cmp.Or(name, strings.TrimPrefix(conn.Target(), targetScheme)), dial: dial, conn: conn}, nil
+	return &endpoint{name: cmp.Or(name, hostPort), hostPort: hostPort, tlsConfig: tlsConfig, dial: dial, conn: conn}, nil
 }
 
 // refreshConn returns the connection, after replacing a failed one with an idle one.
@@ -77,18 +83,30 @@ const targetScheme = "passthrough:///"
 
 // Dial returns a lazy connection to the etcd node at [http://|https://]HOST:PORT.
 func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
-	return dialWithCallback(address, tlsConfig, func() {})
+	hostPort, tlsConfig, err := parseAddress(address, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	return dialWithCallback(hostPort, tlsConfig, func() {})
 }
 
-func dialWithCallback(address string, tlsConfig *tls.Config, onConnect func()) (*grpc.ClientConn, error) {
+// parseAddress also returns the TLS configuration for address, which is nil if it is not encrypted.
+func parseAddress(address string, tlsConfig *tls.Config) (string, *tls.Config, error) {
 	hostPort, isPlain := strings.CutPrefix(strings.TrimSuffix(address, "/"), "http://")
 	hostPort, isEncrypted := strings.CutPrefix(hostPort, "https://")
 	host, port, _ := net.SplitHostPort(hostPort)
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
-		return nil, fmt.Errorf("registry endpoint is %q, expected HOST:PORT", address)
+		return "", nil, fmt.Errorf("registry endpoint is %q, expected HOST:PORT", address)
 	}
+	if !isEncrypted && (tlsConfig == nil || isPlain) {
+		return hostPort, nil, nil
+	}
+	return hostPort, cmp.Or(tlsConfig, &tls.Config{}), nil
+}
+
+func dialWithCallback(hostPort string, tlsConfig *tls.Config, onConnect func()) (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
-	if isEncrypted || tlsConfig != nil && !isPlain {
+	if tlsConfig != nil {
 		transportCredentials = credentials.NewTLS(tlsConfig)
 	}
 	return grpc.NewClient(targetScheme+hostPort,

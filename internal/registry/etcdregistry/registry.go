@@ -243,7 +243,7 @@ func (c *Client) ListNodes(timeout time.Duration) []protocol.RegistryNode {
 	nodes := make([]protocol.RegistryNode, len(c.endpoints))
 	var group sync.WaitGroup
 	for index, endpoint := range c.endpoints {
-		group.Go(func() { nodes[index] = endpoint.describeNode(ctx) })
+		group.Go(func() { nodes[index] = c.describeNode(ctx, endpoint) })
 	}
 	group.Wait()
 	return nodes

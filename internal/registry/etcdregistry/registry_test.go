@@ -209,7 +209,7 @@ func TestUnreachableNodes(t *testing.T) {
 		t.Error("LatestNumber succeeded without a node")
 	}
 	checkLatestNumber(t, openClient(t, "a", address), "stream", 0)
-	expected := []protocol.RegistryNode{{Name: "first", Role: "voter"}, {Name: closedAddress, Role: "unreachable"}}
+	expected := []protocol.RegistryNode{{Name: "first", Role: "voter", IsEmpty: true}, {Name: closedAddress, Role: "unreachable"}}
 	actual := openClient(t, "a", "first=http://"+address, closedAddress).ListNodes(timeout)
 	if actual[0].SizeBytes == 0 || actual[0].SizeBytes >= actual[0].QuotaBytes {
 		t.Errorf("node = %+v, expected a size below its quota", actual[0])
@@ -217,6 +217,19 @@ func TestUnreachableNodes(t *testing.T) {
 	expected[0].SizeBytes, expected[0].QuotaBytes = actual[0].SizeBytes, actual[0].QuotaBytes
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("ListNodes = %v, expected %v", actual, expected)
+	}
+}
+
+func TestEmptyRegistryIsNoQuorum(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, "a", startNode(t))
+	checkLatestNumber(t, client, registry.MapStream, 0)
+	if _, err := client.ProbeQuorum(timeout); !strings.Contains(fmt.Sprint(err), "no cluster map") {
+		t.Errorf("ProbeQuorum of an empty registry: error = %v, expected a missing cluster map", err)
+	}
+	checkAppend(t, client, registry.MapStream, newEntry(1, "map"), true)
+	if _, err := client.ProbeQuorum(timeout); err != nil || client.ListNodes(timeout)[0].IsEmpty {
+		t.Errorf("with a map: ProbeQuorum error = %v, nodes = %+v; expected neither an error nor an empty node", err, client.ListNodes(timeout))
 	}
 }
 

@@ -30,11 +30,13 @@ type Config struct {
 	ListSalvaged func(log cluster.EpochID) rangeset.Set
 }
 
-// Tracker is safe for concurrent use. No method blocks.
+// Tracker is safe for concurrent use. Only RunAlarm blocks.
 type Tracker struct {
 	Config
 	// request is nil, or the latest that Waive has accepted.
 	request atomic.Pointer[protocol.WaiveRequest]
+	// blocking is nil, or the last result of listBlockingLosses.
+	blocking atomic.Pointer[[]protocol.LossStatus]
 }
 
 // ListLosses returns ServerStatus.UnidentifiedLosses.

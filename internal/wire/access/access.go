@@ -38,7 +38,7 @@ const (
 	Read Permission = "read"
 	// Describe covers one object's manifest without its content, which a writer compares to resume an upload.
 	Describe Permission = "describe objects"
-	// Monitor covers status, metrics and epoch history, which contain no user names.
+	// Monitor covers status, metrics and epoch history, which contain no user names outside the token's scopes.
 	Monitor Permission = "monitor"
 	// Administer covers changes of the cluster map and verification.
 	Administer Permission = "administer"

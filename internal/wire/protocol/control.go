@@ -151,6 +151,12 @@ type RegistryNode struct {
 	IsLeaderless bool `json:"is_leaderless,omitempty"`
 	// IsFull is true while etcd's NOSPACE alarm refuses every write.
 	IsFull bool `json:"is_full,omitempty"`
+	// IsEmpty is true if the node answered that it has no cluster map.
+	IsEmpty bool `json:"is_empty,omitempty"`
+	// CertificateExpiry is that of the certificate that a new connection got. It is zero if unknown, or without TLS.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// CertificateError says why that certificate was refused. Open connections outlast it.
+	CertificateError string `json:"certificate_error,omitempty"`
 	// HasDifferentKeys is true if the node's last comparison showed that another node has other keys.
 	HasDifferentKeys bool `json:"has_different_keys,omitempty"`
 	// SizeBytes is the size of the node's database, and QuotaBytes its limit. Each is zero if unknown.

@@ -87,6 +87,29 @@ tests:
         eval_time: 195m
         exp_samples: []
 
+  - name: a registry node's certificate nears its expiry, and then no server reaches that node
+    interval: 1m
+    input_series:
+      - series: 'chainstore_registry_certificate_expiry_timestamp_seconds{instance="a",node="r"}'
+        values: 2595600x200
+      - series: 'chainstore_registry_node_up{instance="a",node="r"}'
+        values: 0x200
+      - series: 'chainstore_registry_node_up{instance="b",node="r"}'
+        values: 1x119 0x80
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreRegistryCertificateExpiring"}', value: 1}
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreRegistryCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ChainstoreRegistryNodeDown"}', value: 1}
+
   - name: the registry fills up
     interval: 1m
     input_series:
