@@ -202,7 +202,8 @@ func testConfinement(s *shell) {
 
 func testNameClash(s *shell) {
 	for _, name := range []string{"clash/a", "clash/a/b", "clash/z"} {
-		s.newCommand("put", "-", name).withInput(name).requireSuccess()
+		_, err := s.connect().PutObject(s.Context(), name, strings.NewReader(name))
+		testutil.RequireNoError(s, err)
 	}
 	s.newCommand("get", "-r", "clash", ".").requireFailure("written", "1 of 3 files failed")
 	s.checkFiles(".", map[string]string{"a/b": "clash/a/b", "z": "clash/z"})

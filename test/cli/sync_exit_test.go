@@ -59,9 +59,9 @@ func testNameIsObjectOrDirectory(s *shell) {
 		"sync run both/notes --marker done --settle 0s":         `below the object "both/notes"`,
 		"sync run both/notes --assume-complete --settle 0s":     `below the object "both/notes"`,
 	} {
-		s.startCommand(strings.Fields(arguments)...).requireExit("invalid argument", expected)
+		s.startCommand(strings.Fields(arguments)...).requireExit("written", expected)
 	}
-	checkEqual(s, "names", s.listNames("-r", "both"), "both/notes|both/run/.sync-run|both/run/done|both/run/sub/a")
+	checkEqual(s, "names", s.listNames("-r", "both"), "both/notes|both/run/done|both/run/sub/a")
 
 	_, err := s.connect().PutObject(s.Context(), "both/run", strings.NewReader("2"))
 	testutil.RequireNoError(s, err)

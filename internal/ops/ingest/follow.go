@@ -303,14 +303,14 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 // storeFile stores entry of a run without a marker under its name or, if that has other bytes, under its derived name.
 func (f *follower) storeFile(entry transfer.Entry) (FileResult, error) {
 	putEntry := func(name string) (FileResult, error) {
-		if err := f.Copier.CheckName(f.ctx, f.tree, name); err != nil {
-			return FileResult{}, err
-		}
 		if err := f.checkUploadWithoutMarker(f.ctx, name); err != nil {
 			f.group.Stop(err)
 			return FileResult{}, f.ctx.Err()
 		}
 		return f.putEntry(f.ctx, entry, name)
+	}
+	if err := f.Copier.CheckName(f.ctx, f.tree, f.formatName(entry.Path)); err != nil {
+		return FileResult{}, err
 	}
 	result, err := putEntry(f.formatName(entry.Path))
 	if !errors.Is(err, client.ErrWritten) {

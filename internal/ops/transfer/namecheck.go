@@ -34,7 +34,7 @@ type directoryState struct {
 	isEmpty    bool
 }
 
-// CheckName fails with InvalidArgument if name is new, and proven to be a directory or to lie below an object.
+// CheckName fails with Written if name is new, and proven to be a directory or to lie below an object.
 // What the token may not see, or the cluster cannot answer, proves nothing. tree may be zero.
 func (c *Copier) CheckName(ctx context.Context, tree Tree, name string) error {
 	checker := tree.names
@@ -56,10 +56,10 @@ func (c *Copier) CheckName(ctx context.Context, tree Tree, name string) error {
 		return nil
 	}
 	if parent.objectName != "" {
-		return protocol.Errorf(protocol.InvalidArgument, "%q would lie below the object %q; choose another NAME", name, parent.objectName)
+		return protocol.Errorf(protocol.Written, "%q would lie below the object %q; choose another NAME", name, parent.objectName)
 	}
 	if checker.prove(ctx, func(ctx context.Context) (bool, error) { return c.Client.HasObjectsBelow(ctx, name) }) {
-		return protocol.Errorf(protocol.InvalidArgument, "%q is a directory; give the object's whole name, such as %q", name, name+"/FILE")
+		return protocol.Errorf(protocol.Written, "%q is a directory; give the object's whole name, such as %q", name, name+"/FILE")
 	}
 	return nil
 }
