@@ -83,7 +83,7 @@ stream.flush()
 if os.fork() == 0:
     sys.stdin.read()
     os._exit(0)
-stream._send_bytes((30 << 20).to_bytes(8, "little") + bytes(20 << 20))
+chainstore.stream.send_bytes(stream._command.stdin, (30 << 20).to_bytes(8, "little") + bytes(20 << 20))
 print(stream._command._process.pid, flush=True)
 time.sleep(600)
 """

@@ -61,12 +61,12 @@ def test_follower_gets_live_frames_until_another_thread_closes_it(client, prefix
     assert rest.result() == []
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_follower_does_not_end_silently(client, stored_prefix, signal_number):
+@pytest.mark.parametrize("signal_number, message", [(signal.SIGQUIT, "has crashed"), (signal.SIGKILL, "signal 9")])
+def test_follower_does_not_end_silently(client, stored_prefix, signal_number, message):
     frames = client.read_frames(stored_prefix, follow=True)
     next(frames)
     frames._command._process.send_signal(signal_number)
-    with pytest.raises(chainstore.ChainstoreError, match="signal"):
+    with pytest.raises(chainstore.ChainstoreError, match=message):
         list(frames)
     with pytest.raises(ValueError):
         next(frames)

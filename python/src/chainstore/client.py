@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import SupportsFloat
 
 from ._process import Command
+from .errors import ChainstoreError
 from .reader import ObjectInfo, Reader, read_frame, read_object_info
 from .stream import Acknowledgment, Stream
 
@@ -66,6 +67,8 @@ class Client:
             data = command.stdout.readall()
             if error := command.wait_for_exit():
                 raise error
+            if len(data) != int(length):
+                raise ChainstoreError(f"{command.name} has returned {len(data)} bytes, expected {length}")
             return data
         finally:
             command.close()

@@ -12,19 +12,21 @@ import ssl
 import urllib.parse
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from http import HTTPStatus
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import aiohttp
 import yarl
 from fsspec.asyn import AbstractAsyncStreamedFile, AsyncFileSystem, get_loop, sync_wrapper
 from fsspec.implementations.http import HTTPFileSystem
 from fsspec.implementations.local import make_path_posix, trailing_sep
-from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
 from fsspec.utils import check_contained, other_paths, stringify_path
 
 from ._download import stage_download
 from ._ranges import Span, batch_spans, format_range_header, merge_spans, parse_partial_content
+from ._sessions import SessionPool
+from ._wrappers import omit_missing_keys, patch_wrappers, refuse_write
+from .errors import DataLostError
 
 # aiohttp's default limits a whole request to 300 s, even while it makes progress.
 STALL_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=30, sock_read=300)
@@ -34,6 +36,7 @@ CONCURRENT_REQUESTS = 32
 MAX_GAP_BYTES = 16 << 10
 # It stands for the end of an object whose size is unknown.
 MAX_OBJECT_BYTES = 1 << 62
+LOSS_HEADER = "X-Has-Unidentified-Loss"
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
@@ -43,16 +46,37 @@ class UnsupportedCacheError(BaseException):
     """Not an Exception, because the mapper of blockcache would omit the key, as if it were absent."""
 
 
+class EnvironmentValues:
+    """A class attribute with the current values of the variables that configure a filesystem."""
+
+    def __get__(self, *_: object) -> list[str | None]:
+        return [os.environ.get(name) for name in ("CHAINSTORE_URL", "CHAINSTORE_CA_FILE", "CHAINSTORE_TOKEN_FILE")]
+
+
 class ChainstoreFileSystem(HTTPFileSystem):
-    """Takes object names, with or without chainstore://. The options default to CHAINSTORE_URL, CHAINSTORE_CA_FILE and CHAINSTORE_TOKEN_FILE."""
+    """Reads objects by name, with or without chainstore://. The options default to CHAINSTORE_URL, CHAINSTORE_CA_FILE and CHAINSTORE_TOKEN_FILE.
+
+    allow_incomplete accepts a listing or an absence that may omit the objects of a waived loss, instead of raising DataLostError.
+    It is off, because zarr then reads a lost chunk as the fill value. Set it once that loss is accepted (journal/waivers.md).
+    """
 
     protocol = "chainstore"
     _pid: int
+    # fsspec's instance cache would otherwise return the filesystem of an earlier CHAINSTORE_URL.
+    _environment_values = EnvironmentValues()
+    _extra_tokenize_attributes = ("_environment_values",)
 
-    def __init__(self, *, server_url: str | None = None, ca_file: str | os.PathLike[str] | None = None, token_file: str | os.PathLike[str] | None = None, **options: Any) -> None:
+    def __init__(
+        self, *, server_url: str | None = None, ca_file: str | os.PathLike[str] | None = None, token_file: str | os.PathLike[str] | None = None,
+        allow_incomplete: bool = False, **options: Any,
+    ) -> None:
         self.server_url = (server_url or os.environ.get("CHAINSTORE_URL", "")).strip().rstrip("/")
-        if not self.server_url.startswith(("http://", "https://")):
-            raise ValueError(f"server_url or CHAINSTORE_URL is {self.server_url!r}, expected a server's HTTP address such as http://127.0.0.1:7101")
+        if not self.server_url.startswith(("http://", "https://")) or re.search("/v1/objects(/|$)|[?#]", self.server_url):
+            raise ValueError(f"server_url or CHAINSTORE_URL is {self.server_url!r}, expected a server's HTTP address without /v1/objects, such as http://127.0.0.1:7101")
+        if not isinstance(allow_incomplete, bool):
+            raise TypeError(f"allow_incomplete is {allow_incomplete!r}, expected a bool")
+        self.allow_incomplete = allow_incomplete
+        self._sessions = SessionPool(self)
         if token_file := token_file or os.environ.get("CHAINSTORE_TOKEN_FILE"):
             options["headers"] = {"Authorization": "Bearer " + pathlib.Path(token_file).read_text(encoding="utf-8-sig").strip()}
         if ca_file := ca_file or os.environ.get("CHAINSTORE_CA_FILE"):
@@ -66,10 +90,14 @@ class ChainstoreFileSystem(HTTPFileSystem):
 
     @property
     def loop(self) -> Any:
-        """A forked process gets its own event loop and connections, where fsspec would refuse the call."""
+        """A forked process gets its own event loop, where fsspec would refuse the call."""
         if self._pid != os.getpid():
-            self._loop, self._session, self._pid = None if self.asynchronous else get_loop(), None, os.getpid()
+            self._loop, self._pid = None if self.asynchronous else get_loop(), os.getpid()
         return self._loop
+
+    async def set_session(self) -> aiohttp.ClientSession:
+        self._session = await self._sessions.get_session(lambda loop: self.get_client(loop=loop, **self.client_kwargs))
+        return self._session
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -80,14 +108,12 @@ class ChainstoreFileSystem(HTTPFileSystem):
     def _parent(cls, path: str) -> str:
         return str(cls._strip_protocol(path)).rstrip("/").rpartition("/")[0]
 
-    # HTTPFileSystem omits the request options in this method.
-    async def _pipe_file(self, name: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
-        options = {**self.kwargs, **options}
-        options["headers"] = dict(options.get("headers", {}))  # The inherited method modifies it.
-        await super()._pipe_file(name, value, mode, **options)
+    async def _refuse_write(self, *_: Any, **__: Any) -> NoReturn:
+        refuse_write()
 
-    def get_mapper(self, root: str = "", *arguments: Any, **options: Any) -> FSMap:
-        return ChainstoreMap(root, self, *arguments, **options)
+    # Several inherited methods would store an object, or report success without any effect.
+    _pipe_file = _pipe = _put_file = _put = _cp_file = _copy = _mv_file = _rm_file = _rm = _mkdir = _makedirs = _refuse_write
+    mv = rmdir = touch = refuse_write
 
     async def _cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", *arguments: Any, **options: Any) -> Any:
         if on_error != "omit":
@@ -107,9 +133,23 @@ class ChainstoreFileSystem(HTTPFileSystem):
 
     def _raise_not_found_for_status(self, response: aiohttp.ClientResponse, name: str) -> None:
         """Accept only a response about an object."""
-        check_status(response, name)
+        self._check_status(response, name)
         if is_directory(response):
             raise IsADirectoryError(name)
+
+    def _check_status(self, response: aiohttp.ClientResponse, name: str) -> None:
+        """Raise FileNotFoundError only for the server's own proof of absence."""
+        if response.status == HTTPStatus.NOT_FOUND:
+            # The answer to HEAD has no body, so these headers identify the server's errors.
+            if response.content_type != "application/json" or "accept" not in re.split(r"[,\s]+", ",".join(response.headers.getall("Vary", [])).lower()):
+                raise aiohttp.ClientError(f"the request for {name!r} got status 404 from a proxy or another service; check server_url or CHAINSTORE_URL")
+            self._check_completeness(LOSS_HEADER in response.headers, name)
+            raise FileNotFoundError(f"{name} (names are literal; expand a pattern with glob)" if glob.has_magic(name) else name)
+        response.raise_for_status()
+
+    def _check_completeness(self, has_unidentified_loss: bool, name: str) -> None:
+        if has_unidentified_loss and not self.allow_incomplete:
+            raise DataLostError(f"has_unidentified_loss: objects were lost together with their names, and {name!r} may be or contain one; allow_incomplete=True returns what is left")
 
     async def _ls(self, name: str, detail: bool = True, **_: Any) -> list[dict[str, Any]] | list[str]:
         try:
@@ -121,8 +161,11 @@ class ChainstoreFileSystem(HTTPFileSystem):
     # HTTPFileSystem binds ls to its own _ls, which parses the links of the HTML index.
     ls = sync_wrapper(_ls)
 
-    # HTTPFileSystem takes "?" literally, as the start of a query.
-    _glob = AsyncFileSystem._glob
+    async def _glob(self, path: str, *arguments: Any, **options: Any) -> Any:
+        """HTTPFileSystem takes "?" literally, as the start of a query."""
+        if self._strip_protocol(path).startswith("/"):
+            raise ValueError(f"path is {path!r}, but no name starts with a slash")
+        return await AsyncFileSystem._glob(self, path, *arguments, **options)
 
     async def _find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any) -> Any:
         """List a whole tree with one request, and each level of a limited depth with concurrent ones."""
@@ -177,8 +220,9 @@ class ChainstoreFileSystem(HTTPFileSystem):
         return [results[index] for index in range(len(paths))]
 
     async def _read_slices(self, name: str, slices: list[slice], max_gap_bytes: int, concurrency: int, options: dict[str, Any]) -> list[bytes]:
-        needs_size = any(min(bounds.start or 0, bounds.stop or 0) < 0 for bounds in slices)
-        size = get_readable_size(await self._info(name), "rb") if needs_size else MAX_OBJECT_BYTES
+        # Without a byte to request, the size shows that the object exists.
+        needs_size = any(min(bounds.start or 0, bounds.stop or 0) < 0 for bounds in slices) or not any(range(MAX_OBJECT_BYTES)[bounds] for bounds in slices)
+        size = get_readable_size(await self._info(name)) if needs_size else MAX_OBJECT_BYTES
         requested = [bounds.indices(size)[:2] for bounds in slices]
         spans = merge_spans([(start, end) for start, end in requested if start < end], max_gap_bytes)
         # The server reads the ranges of a request in turn, so they are spread over all concurrent requests.
@@ -211,8 +255,9 @@ class ChainstoreFileSystem(HTTPFileSystem):
         url = self.encode_url((self._strip_protocol(name).rstrip("/") + "/").lstrip("/")).with_query(query)
         with convert_connection_errors(name):
             async with session.get(url, **self.kwargs) as response:
-                check_status(response, name)
+                self._check_status(response, name)
                 index = await response.json()
+        self._check_completeness(index.get("has_unidentified_loss", False), name)
         return [
             {"name": entry["name"].rstrip("/"), "size": entry.get("size", 0), "type": "file" if "size" in entry else "directory"}
             for entry in index["entries"]
@@ -223,7 +268,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
         session = await self.set_session()
         with convert_connection_errors(name):
             async with session.head(self.encode_url(name), **self.kwargs) as response:
-                check_status(response, name)
+                self._check_status(response, name)
         if is_directory(response):
             return describe_directory(name.rstrip("/"))
         return {"name": name, "size": response.content_length, "type": "file"}
@@ -251,6 +296,8 @@ class ChainstoreFileSystem(HTTPFileSystem):
         self, name: str, mode: str = "rb", block_size: int | None = None, cache_type: str | None = None,
         cache_options: dict[str, Any] | None = None, is_called_by_open: bool = False, **options: Any,
     ) -> "ChainstoreFile":
+        if mode != "rb":
+            refuse_write()
         # fsspec's other callers, and its mmap cache, keep the missing bytes of a failed request as content.
         if not is_called_by_open:
             raise UnsupportedCacheError(f"cannot open {name!r} through blockcache or a cache with compression; use simplecache or filecache, and pass compression to open")
@@ -258,13 +305,15 @@ class ChainstoreFileSystem(HTTPFileSystem):
         if cache_type == "mmap":
             raise ValueError(f"cannot open {name!r} with cache_type='mmap'; use 'blockcache' or the default")
         options.pop("autocommit", None)
-        options["size"] = get_readable_size(self.info(name), mode)
+        options["size"] = get_readable_size(self.info(name))
         # A block_size of 0, for which HTTPFileSystem streams, would make readline return no bytes.
         block_size = block_size or self.block_size or None
         return ChainstoreFile(self, name, block_size=block_size, cache_type=cache_type, cache_options=cache_options or self.cache_options, **options)
 
     async def open_async(self, name: str, mode: str = "rb", **options: Any) -> "ChainstoreAsyncFile":
-        options["size"] = get_readable_size(await self._info(name), mode)
+        if mode != "rb":
+            refuse_write()
+        options["size"] = get_readable_size(await self._info(name))
         return ChainstoreAsyncFile(self, name, **{**options, "cache_type": "none"})
 
     async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
@@ -297,15 +346,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
             os.makedirs(local_path, exist_ok=True)
 
 
-class ChainstoreMap(FSMap):
-    def getitems(self, keys: list[str], on_error: str = "raise") -> dict[str, Any]:
-        if on_error != "omit":
-            return dict(super().getitems(keys, on_error))
-        return omit_missing_keys(super().getitems(keys, "return"), (KeyError,))
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        # FSMap would unpickle as FSMap.
-        return type(self), *super().__reduce__()[1:]
+patch_wrappers(ChainstoreFileSystem)
 
 
 class ChainstoreFile(AbstractBufferedFile):
@@ -355,30 +396,14 @@ def check_distinct_destinations(names: list[str], destinations: list[Any]) -> No
             raise ValueError(f"{owner!r} and {name!r} would both be saved as {str(destination)!r}; pass a list with one local path for each name")
 
 
-def get_readable_size(info: dict[str, Any], mode: str) -> int:
-    if mode != "rb":
-        raise NotImplementedError(f"cannot open {info['name']!r} with mode={mode!r}; files are read-only")
+def get_readable_size(info: dict[str, Any]) -> int:
     if info["type"] == "directory":
         raise IsADirectoryError(info["name"])
     return int(info["size"])
 
 
-def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Exception], ...]) -> dict[str, bytes]:
-    """Drop the results that are errors of missing_types, and raise any other error, which fsspec would omit too."""
-    for result in results.values():
-        if isinstance(result, BaseException) and not isinstance(result, missing_types):
-            raise result
-    return {key: result for key, result in results.items() if not isinstance(result, missing_types)}
-
-
 def is_directory(response: aiohttp.ClientResponse) -> bool:
     return response.status == HTTPStatus.TEMPORARY_REDIRECT or response.url.path.endswith("/")
-
-
-def check_status(response: aiohttp.ClientResponse, name: str) -> None:
-    if response.status == HTTPStatus.NOT_FOUND:
-        raise FileNotFoundError(f"{name} (names are literal; expand a pattern with glob)" if glob.has_magic(name) else name)
-    response.raise_for_status()
 
 
 async def check_response(response: aiohttp.ClientResponse) -> None:

@@ -1,8 +1,8 @@
 """Iterators over frames and new objects, over 'chainstore cat --framed' and 'chainstore ls --follow'."""
 
-import contextlib
 import dataclasses
 import datetime
+import errno
 import io
 import json
 import weakref
@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from types import TracebackType
 from typing import Self, TypeVar
 
-from ._process import Command, fork_lock
+from ._process import Command
 from .errors import ChainstoreError
 from .stream import FRAME_HEADER_BYTES
 
@@ -63,7 +63,8 @@ class Reader(Iterator[Item]):
         self._read_item = read_item
         self._is_following = is_following
         self._has_position = has_position
-        self._output: io.BufferedReader = io.BufferedReader(command.stdout, READ_BUFFER_BYTES)
+        # _output is None after close. A read that is in progress keeps the pipe open.
+        self._output: io.BufferedReader | None = io.BufferedReader(command.stdout, READ_BUFFER_BYTES)
         # _returned_bytes is the end, in the command's output, of the last item that the caller has got.
         self._returned_bytes = 0
         # It runs once: in close, when the reader is collected, or at the exit.
@@ -77,17 +78,14 @@ class Reader(Iterator[Item]):
             raise ValueError("the reader has failed or was interrupted; open another")
         self._has_failed = True
         self._confirm_items()
-        try:
-            result = self._read_item(self._output)
-        except ValueError:
-            if self._finish_command.alive:
-                raise
-            result = None
+        output = self._output
+        result = self._read_item(output) if output else None
         was_closed = not self._finish_command.alive
         if result is None or was_closed:
+            del output
             self.close()
             if self._is_following and not was_closed:
-                raise ChainstoreError(f"{self._command.name} was ended by a signal")
+                raise ChainstoreError(f"{self._command.name} has ended although it follows")
             self._has_failed = False
             raise StopIteration
         self._returned_bytes += result[1]
@@ -95,16 +93,23 @@ class Reader(Iterator[Item]):
         return result[0]
 
     def _confirm_items(self) -> None:
-        if not self._has_position:
+        stdin = self._command.stdin
+        if not self._has_position or stdin.closed:
             return
-        # If the command has ended, the next read or close reports why. The lock excludes close_stdin in another thread.
-        with fork_lock, contextlib.suppress(BrokenPipeError):
-            if not self._command.stdin.closed:
-                self._command.stdin.write(b"%d\n" % self._returned_bytes)
+        try:
+            stdin.write(b"%d\n" % self._returned_bytes)
+        except OSError as error:
+            # The next read or close reports why the command has ended. EBADF follows a concurrent close.
+            if error.errno not in (errno.EPIPE, errno.EINVAL, errno.EBADF):
+                raise
 
     def close(self) -> None:
-        """Save the position, without the last item that was returned, and end the iteration. Any thread may call it."""
-        if error := self._finish_command():
+        """Save the position, without the last item that was returned, and end the iteration. Any thread or signal handler may call it."""
+        try:
+            error = self._finish_command()
+        finally:
+            self._output = None
+        if error:
             raise error
 
     def __enter__(self) -> Self:

@@ -3,6 +3,7 @@
 import atexit
 import dataclasses
 import errno
+import io
 import json
 import threading
 from collections.abc import Callable
@@ -10,6 +11,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Self
 
 from ._buffers import view_bytes
+from ._notifier import Notifier
 from ._pipes import splice_pages
 from ._process import Command
 from .errors import ChainstoreError, InvalidArgumentError
@@ -55,12 +57,13 @@ class Stream:
     def __init__(self, command: Command, on_acknowledgment: Callable[[Acknowledgment], object] | None) -> None:
         self._command = command
         self._on_acknowledgment = on_acknowledgment
-        # _write_lock guards stdin, next_frame and _is_in_frame.
-        self._write_lock = threading.Lock()
+        # _write_lock guards stdin, next_frame, _is_writing and _is_in_frame. It is reentrant for signal handlers.
+        self._write_lock = threading.RLock()
+        self._is_writing = False
         # _is_in_frame stays true after an interrupted write, since the next frame's bytes would complete that frame.
         self._is_in_frame = False
         # _progress signals a change of last_acknowledged_frame or _has_ended. _error is final once _has_ended is true.
-        self._progress = threading.Condition()
+        self._progress = Notifier()
         self._has_ended = False
         self._error: BaseException | None = None
         self.last_acknowledged_frame = None
@@ -85,62 +88,83 @@ class Stream:
         """
         self._check_caller()
         data = view_bytes(frame)
-        header = len(data).to_bytes(FRAME_HEADER_BYTES, "little")
         with self._write_lock:
-            if self._error:
-                raise self._error
-            if self._command.stdin.closed:
-                raise ValueError("the stream is closed")
-            if self._is_in_frame:
-                raise ValueError(f"the write of frame {self.next_frame} was interrupted; close the stream and open another")
-            self._is_in_frame = True
-            if len(data) <= MAX_JOINED_BYTES:
-                self._send_bytes(header + data)
-            else:
-                self._send_bytes(header)
-                self._send_bytes(splice_pages(self._command.stdin, data))
-            self.next_frame += 1
-            self._is_in_frame = False
-            return self.next_frame - 1
+            if self._is_writing:
+                raise RuntimeError(f"a signal handler must not call write while it interrupts the write of frame {self.next_frame}")
+            try:
+                self._is_writing = True
+                return self._write_frame(data)
+            finally:
+                self._is_writing = False
 
-    def _send_bytes(self, data: bytes | memoryview) -> None:
+    def _write_frame(self, data: memoryview) -> int:
+        stdin = self._command.stdin
+        if self._error:
+            raise self._error
+        if stdin.closed:
+            raise ValueError("the stream is closed")
+        if self._is_in_frame:
+            raise ValueError(f"the write of frame {self.next_frame} was interrupted; close the stream and open another")
+        header = len(data).to_bytes(FRAME_HEADER_BYTES, "little")
+        self._is_in_frame = True
         try:
-            while (sent_bytes := self._command.stdin.write(data)) < len(data):
-                data = memoryview(data)[sent_bytes:]
+            if len(data) <= MAX_JOINED_BYTES:
+                send_bytes(stdin, header + data)
+            else:
+                send_bytes(stdin, header)
+                send_bytes(stdin, splice_pages(stdin, data))
         except OSError as error:
+            if error.errno == errno.EBADF and self._command.stdin.closed:
+                raise ValueError(f"the stream was closed during the write of frame {self.next_frame}, which is not stored") from None
             # Windows reports a closed pipe as EINVAL. A signal handler can raise any other OSError.
             if error.errno not in (errno.EPIPE, errno.EINVAL):
                 raise
             self._wait_for_end()
             raise self._error or error from None
+        self.next_frame += 1
+        self._is_in_frame = False
+        return self.next_frame - 1
 
     def flush(self, timeout_seconds: float | None = None) -> None:
         """Wait until every frame that this stream has written is acknowledged. After a TimeoutError the stream continues."""
         self._check_caller()
         last_frame = self.next_frame - 1
-        with self._progress:
-            if not self._progress.wait_for(lambda: self._is_acknowledged(last_frame) or self._has_ended, timeout_seconds):
-                raise TimeoutError(f"frame {last_frame} is not acknowledged after {timeout_seconds} s; last_acknowledged_frame is {self.last_acknowledged_frame}")
-            if not self._is_acknowledged(last_frame):
-                raise self._error or ChainstoreError(f"{self._command.name} has ended before it acknowledged frame {last_frame}")
+        if not self._progress.wait_until(lambda: self._is_acknowledged(last_frame) or self._has_ended, timeout_seconds):
+            raise TimeoutError(f"frame {last_frame} is not acknowledged after {timeout_seconds} s; last_acknowledged_frame is {self.last_acknowledged_frame}")
+        self._check_acknowledgment(last_frame)
 
     def close(self) -> None:
-        """Wait until every whole frame, also of the spool, is acknowledged, or raise the stream's error. An interruption abandons the rest."""
+        """Wait until every whole frame, also of the spool, is acknowledged, or raise the stream's error. An interruption abandons the rest, except for a first SystemExit.
+
+        A signal handler may call it. If the handler returns to an unfinished write, that raises ValueError.
+        """
         if self._command.is_inherited:
             return
         self._check_caller()
         try:
-            with self._write_lock:
-                self._command.close_stdin()
-            self._wait_for_end()
+            self._drain_frames()
+        except SystemExit:
+            # A handler of SIGTERM has called sys.exit, which asks for an orderly end.
+            self._drain_frames()
+            raise
         finally:
             atexit.unregister(self.close)
             self._command.kill()
             self._wait_for_end()
             self._command.close()
-        # The command refuses the rest of an interrupted frame, for which write has already raised an exception.
-        if self._error and not (self._is_in_frame and isinstance(self._error, InvalidArgumentError) and self._is_acknowledged(self.next_frame - 1)):
+        self._check_acknowledgment(self.next_frame - 1)
+        # The command refuses the rest of an interrupted frame, for which write raises an exception.
+        if self._error and not (self._is_in_frame and isinstance(self._error, InvalidArgumentError)):
             raise self._error
+
+    def _drain_frames(self) -> None:
+        with self._write_lock:
+            self._command.close_stdin()
+        self._wait_for_end()
+
+    def _check_acknowledgment(self, frame_number: int) -> None:
+        if not self._is_acknowledged(frame_number):
+            raise self._error or ChainstoreError(f"{self._command.name} has ended before it acknowledged frame {frame_number}")
 
     def _is_acknowledged(self, frame_number: int) -> bool:
         """Return True also for a frame of an earlier writer."""
@@ -159,9 +183,7 @@ class Stream:
             raise RuntimeError("on_acknowledgment must not call write, flush or close, which wait for it")
 
     def _wait_for_end(self) -> None:
-        # Before Python 3.13, an interrupted Thread.join takes the thread for ended.
-        with self._progress:
-            self._progress.wait_for(lambda: self._has_ended)
+        self._progress.wait_until(lambda: self._has_ended)
 
     def _watch_command(self) -> None:
         try:
@@ -170,9 +192,8 @@ class Stream:
         except BaseException as error:
             self._error = error
             self._command.kill()
-        with self._progress:
-            self._has_ended = True
-            self._progress.notify_all()
+        self._has_ended = True
+        self._progress.notify_all()
 
     def _read_acknowledgments(self) -> None:
         """Parse only the last line of each read, unless on_acknowledgment needs all."""
@@ -186,6 +207,10 @@ class Stream:
             if self._on_acknowledgment:
                 for entry in entries:
                     self._on_acknowledgment(Acknowledgment(entry["frame"], tuple(Receipt(**receipt) for receipt in entry["receipts"])))
-            with self._progress:
-                self.last_acknowledged_frame = entries[-1]["frame"]
-                self._progress.notify_all()
+            self.last_acknowledged_frame = entries[-1]["frame"]
+            self._progress.notify_all()
+
+
+def send_bytes(pipe: io.FileIO, data: bytes | memoryview) -> None:
+    while (sent_bytes := pipe.write(data)) < len(data):
+        data = memoryview(data)[sent_bytes:]
