@@ -45,9 +45,10 @@ type s3Suite struct {
 	variables []string
 }
 
-func startS3Suite(t *testing.T, isSecure bool) *s3Suite {
+func startS3Suite(t *testing.T, config localcluster.Config) *s3Suite {
+	config.RegistryNodes, config.S3 = 1, true
 	f := createFixture(t)
-	s := &s3Suite{cluster: clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1, Secure: isSecure, S3: true}), source: fileTree{}}
+	s := &s3Suite{cluster: clustertest.StartHTTP(t, config), source: fileTree{}}
 	page, err := os.ReadFile("../../docs/s3.md")
 	testutil.RequireNoError(t, err)
 	s.setup = codeBlockPattern.FindStringSubmatch(string(page))[2]
@@ -78,7 +79,7 @@ func startS3Suite(t *testing.T, isSecure bool) *s3Suite {
 	credentials := security.S3Credentials{AccessKeyID: "any", SecretAccessKey: "any"}
 	// A tool refuses an empty bundle, also for an endpoint without TLS.
 	caFile := "/etc/ssl/certs/ca-certificates.crt"
-	if isSecure {
+	if config.Secure {
 		authority, err := security.OpenAuthority(s.cluster.AuthorityDirectory())
 		testutil.RequireNoError(t, err)
 		var buckets []string
@@ -149,7 +150,7 @@ func (s *s3Suite) runEachTool(t *testing.T, test func(t *testing.T, tool s3Tool)
 
 func TestS3ToolsWithCredentials(t *testing.T) {
 	t.Parallel()
-	s := startS3Suite(t, true)
+	s := startS3Suite(t, localcluster.Config{Secure: true})
 	s.runEachTool(t, func(t *testing.T, tool s3Tool) {
 		endpoint := s.cluster.FormatS3URL(0)
 		if tool.name == "samtools" {
@@ -171,7 +172,7 @@ func TestS3ToolsWithCredentials(t *testing.T) {
 
 func TestS3ToolsUnderFailures(t *testing.T) {
 	t.Parallel()
-	s := startS3Suite(t, false)
+	s := startS3Suite(t, localcluster.Config{})
 	s.runEachTool(t, func(t *testing.T, tool s3Tool) {
 		s.requireSteps(t, tool, tool.name, "write", "read")
 		if tool.name == "samtools" {

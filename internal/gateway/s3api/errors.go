@@ -32,6 +32,7 @@ const (
 	operationAborted       protocol.Code = "OperationAborted"
 	requestTimeTooSkewed   protocol.Code = "RequestTimeTooSkewed"
 	signatureDoesNotMatch  protocol.Code = "SignatureDoesNotMatch"
+	unidentifiedLoss       protocol.Code = "UnidentifiedLoss"
 )
 
 // lockedMessage starts the message with which S3 refuses to change a locked object.
@@ -62,6 +63,7 @@ var answerByCode = map[protocol.Code]errorAnswer{
 	operationAborted:       {status: http.StatusConflict},
 	requestTimeTooSkewed:   {status: http.StatusForbidden},
 	signatureDoesNotMatch:  {status: http.StatusForbidden},
+	unidentifiedLoss:       {status: http.StatusConflict},
 
 	protocol.InvalidArgument:     {http.StatusBadRequest, "InvalidArgument"},
 	protocol.ChecksumMismatch:    {http.StatusBadRequest, "BadDigest"},

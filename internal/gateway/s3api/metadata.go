@@ -37,6 +37,8 @@ const (
 	shortUploadIDBytes = 8
 	// markerRestKey is set for a marker with a shortened name.
 	markerRestKey = ":marker-rest"
+	// lossDigestKey is set for the metadata of a zarr array that PutObject has stored after a declared loss.
+	lossDigestKey = ":losses"
 	// maxChecksumBytes is the length of a composite SHA-512 in base64.
 	maxChecksumBytes = 94
 )
@@ -100,6 +102,7 @@ func newAttributes(tag string, metadata map[string]string, checksum objectChecks
 	delete(attributes.Metadata, checksumKey)
 	delete(attributes.Metadata, partSizeKey)
 	delete(attributes.Metadata, markerRestKey)
+	delete(attributes.Metadata, lossDigestKey)
 	delete(attributes.Metadata, uploadIDKey)
 	delete(attributes.Metadata, shortUploadIDKey)
 	if partBytes > 0 {

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -74,6 +75,9 @@ func (h *handler) openObject(x *exchange, name string) (*client.ObjectReader, er
 // getObject answers GET and HEAD.
 func (h *handler) getObject(x *exchange) error {
 	reader, err := h.openObject(x, x.Name)
+	if errors.Is(err, protocol.NotFound) {
+		return cmp.Or(h.checkAbsentChunk(x), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -209,6 +213,10 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 			attributes := newAttributes(source.formatTag(), metadata, source.checksum, 0)
 			if _, rest := splitLongMarker(x.Name); rest != "" {
 				attributes.Metadata[markerRestKey] = rest
+			}
+			// A copy may be of an array that has lost chunks.
+			if x.options[copySourceOption] == "" {
+				h.recordLosses(x.Name, attributes.Metadata)
 			}
 			return attributes
 		}),
