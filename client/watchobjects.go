@@ -34,6 +34,9 @@ type ObjectEventID struct {
 	position   chainPosition
 }
 
+// Chain returns the chain of the event. Of several events of one chain, ObjectPosition.Add needs only the last.
+func (id *ObjectEventID) Chain() int { return int(id.chain) }
+
 // chainPosition covers the objects before Interval.Start, and those of Interval up to the name After.
 type chainPosition struct {
 	// Interval has no End between two intervals.

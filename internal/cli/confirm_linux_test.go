@@ -38,6 +38,31 @@ func TestPositionHasOnlyConfirmedBlobs(t *testing.T) {
 	}
 }
 
+func TestOmittedObjectsTakeOneItemPerChain(t *testing.T) {
+	const chainCount, objectsPerLine, line = 3, 999, "marker\n"
+	output := openTestOutput(t, io.Discard, false)
+	output.needsConfirmations = true
+	var lastObjects [chainCount]int
+	for index := range 2 * objectsPerLine {
+		var data []byte
+		if index%objectsPerLine == 0 {
+			data = []byte(line)
+		}
+		chain := index % chainCount
+		testutil.RequireNoError(t, output.writeItem(outputItem{addToPosition: func() { lastObjects[chain] = index }, chain: chain}, nil, data, false))
+	}
+	if len(output.unconsumed) != 2*chainCount {
+		t.Errorf("unconsumed has %d items, expected %d", len(output.unconsumed), 2*chainCount)
+	}
+	for lineCount, expected := range [][chainCount]int{{}, {996, 997, 998}, {1995, 1996, 1997}} {
+		testutil.RequireNoError(t, output.confirmBytes(int64(lineCount*len(line))))
+		if lastObjects != expected {
+			t.Errorf("after %d lines, the position has the objects %v, expected %v", lineCount, lastObjects, expected)
+		}
+	}
+	testutil.RequireNoError(t, output.close())
+}
+
 func TestEndOfConfirmationsEndsABlockedOutput(t *testing.T) {
 	output := openTestOutput(t, io.Discard, false)
 	output.needsConfirmations = true

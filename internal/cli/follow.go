@@ -72,7 +72,7 @@ func (c *listCommand) printEvents(events iter.Seq2[client.ObjectEvent, error], o
 			err = printResult(&environment{stdout: &line}, c.JSON, event.Object, []string{formatObject(event.Object)})
 		}
 		if err == nil {
-			err = output.writeItem(outputItem{addToPosition: func() { position.Add(event) }}, nil, line.Bytes(), event.HasReadySuccessor)
+			err = output.writeItem(outputItem{addToPosition: func() { position.Add(event) }, chain: event.ID.Chain()}, nil, line.Bytes(), event.HasReadySuccessor)
 		}
 		if err != nil {
 			return err

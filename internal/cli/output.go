@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,8 +62,9 @@ type blobOutput struct {
 
 type outputItem struct {
 	blob client.Blob
-	// addToPosition is nil for a blob.
+	// addToPosition is nil for a blob. It also covers the earlier items of chain.
 	addToPosition func()
+	chain         int
 	endBytes      int64
 }
 
@@ -128,9 +130,7 @@ func (o *blobOutput) writeBlob(blob client.Blob) error {
 func (o *blobOutput) writeItem(item outputItem, header, data []byte, hasReadySuccessor bool) error {
 	if o.positionPath != "" && !o.isInFrame {
 		item.endBytes = o.writtenBytes + int64(o.buffered.Buffered()+len(header)+len(data))
-		o.mutex.Lock()
-		o.unconsumed = append(o.unconsumed, item)
-		o.mutex.Unlock()
+		o.queueItem(item)
 	}
 	_, _ = o.buffered.Write(header) // The next call repeats its error.
 	if _, err := o.buffered.Write(data); err != nil {
@@ -144,6 +144,23 @@ func (o *blobOutput) writeItem(item outputItem, header, data []byte, hasReadySuc
 		return nil
 	}
 	return o.buffered.Flush()
+}
+
+// queueItem adds item to unconsumed. An omitted object has no bytes, so no full pipe limits their number. It
+// replaces the item of its chain that ends at the same offset, since the consumer confirms both at once.
+func (o *blobOutput) queueItem(item outputItem) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for index, queued := range slices.Backward(o.unconsumed) {
+		if item.addToPosition == nil || queued.endBytes != item.endBytes {
+			break
+		}
+		if queued.chain == item.chain {
+			o.unconsumed[index] = item
+			return
+		}
+	}
+	o.unconsumed = append(o.unconsumed, item)
 }
 
 // Write passes data to stdout, and adds the blobs that this completes to the position.
