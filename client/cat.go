@@ -51,6 +51,8 @@ type catOptions struct {
 	times       timerange.Range
 	start       encodedPosition
 	outages     outageReporter
+	// reportOmission is not nil.
+	reportOmission func(error)
 	// These are set by ReuseData and SplitFrames.
 	reusesData, splitsFrames bool
 	// memoryBlobs and depth are catMemoryBlobs and catDepth, or less.
@@ -113,6 +115,15 @@ func ReportOutages(report func(error)) CatOption {
 	return func(o *catOptions) { o.outages.report = report }
 }
 
+// ReportOmissions makes a Cat with AllowIncomplete call report with an ErrDataLost for each run of frames that it omits.
+func ReportOmissions(report func(error)) CatOption {
+	return func(o *catOptions) {
+		if report != nil {
+			o.reportOmission = report
+		}
+	}
+}
+
 // Follow makes Cat wait for new blobs and frames, which the servers push. Once it has reached the cluster, it waits out every
 // outage. The iteration then ends only with an error, which wraps the context's error once that has ended.
 func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
@@ -127,7 +138,8 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // The frames of a Stream come whole, once and in order, up to its first missing part. If that had a receipt,
 // Cat fails with ErrDataLost. With Follow, a Stream's next frame does not wait for other writers.
 // If no copy of a part is readable, Cat fails with ErrDataLost after the other writers' frames. With Follow, it first
-// waits Config.Timeout for another copy, unless the part had a receipt. AllowIncomplete removes that limit.
+// waits Config.Timeout for another copy, unless the part had a receipt. AllowIncomplete removes that limit,
+// and omits the frames of a missing or unreadable part that had a receipt. A Position then counts those as processed.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
 // an object's name, or if v0.2 or an earlier release stored that object's blobs under it.
@@ -135,7 +147,7 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth, heldFrameBytes: maxHeldFrameBytes}
+	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth, heldFrameBytes: maxHeldFrameBytes, reportOmission: func(error) {}}
 	for _, option := range options {
 		option(&settings)
 	}

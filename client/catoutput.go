@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/assembly"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -67,10 +68,15 @@ type catOutput struct {
 	// deferred has the groups that depend on one of lostParts, in any order.
 	lostParts []lostPart
 	deferred  []*assembly.Group
+	// maySkipPart is nil without AllowIncomplete. skipped has the groups that it has let go, until their last part is passed.
+	maySkipPart func(record.RequestID) bool
+	skipped     map[*assembly.Group]error
+	// omitted holds what the next emitted group adds to a Position for the skipped ones.
+	omitted assembly.Group
 }
 
 func (c *Client) newCatOutput(ctx context.Context, settings *catOptions, emit func(Blob) error) *catOutput {
-	o := &catOutput{client: c, settings: settings, emit: emit}
+	o := &catOutput{client: c, settings: settings, emit: emit, skipped: map[*assembly.Group]error{}}
 	o.batches = newPipeline(ctx, c.runtime, 2*settings.depth-1, o.emitBatch)
 	o.limitBytes = o.selectLimit()
 	return o
@@ -228,11 +234,17 @@ func (o *catOutput) emitRecord(r *fetchedRecord) error {
 	if r.group == nil {
 		return o.emit(newBlob(&r.Record, r.data))
 	}
+	if loss := o.skipped[r.group]; loss != nil {
+		return o.skipRecord(r, loss)
+	}
 	if loss := o.findLoss(r.group); loss != nil {
 		return o.deferRecord(r, loss)
 	}
 	if r.Request == r.group.Parts[0].Request {
 		o.frameStart = r.Record
+		r.group.Omitted = append(r.group.Omitted, o.omitted.Omitted...)
+		r.group.Copies = append(r.group.Copies, o.omitted.Copies...)
+		o.omitted = assembly.Group{}
 	}
 	blob := newBlob(&o.frameStart, r.data)
 	blob.Frame = &FrameID{group: r.group}

@@ -30,6 +30,8 @@ type prefixReader struct {
 	// mutex guards assembler.
 	mutex     sync.Mutex
 	assembler *assembly.Assembler
+	// omissions are reported once mutex is released.
+	omissions []error
 	// signal wakes the owner. It is also that of output, so hasEvent is set before it is notified.
 	signal   platform.Signal
 	hasEvent atomic.Bool
@@ -53,6 +55,11 @@ func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOpt
 	defer r.merger.Close()
 	defer r.output.close()
 	r.scanner.acceptsLoss = settings.acceptsLoss
+	if settings.acceptsLoss {
+		r.assembler.SkipsLostParts = true
+		r.assembler.OnOmission = func(err error) { r.omissions = append(r.omissions, err) }
+		r.output.maySkipPart = r.hasReceipt
+	}
 	if err := c.checkStreamPrefix(ctx, r.scanner); err != nil {
 		return err
 	}
@@ -133,12 +140,21 @@ func (r *prefixReader) findSuspectedPart() record.RequestID {
 	return r.assembler.FindSuspectedPart()
 }
 
+func (r *prefixReader) hasReceipt(part record.RequestID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.assembler.HasReceipt(part)
+}
+
 // emitFrames gives the output every frame that is complete. Those are emitted by output.flush at the latest.
 func (r *prefixReader) emitFrames() error {
 	for {
 		r.mutex.Lock()
 		group, err := r.assembler.TakeGroup()
 		r.mutex.Unlock()
+		for ; len(r.omissions) > 0; r.omissions = r.omissions[1:] {
+			r.settings.reportOmission(r.omissions[0])
+		}
 		if group == nil {
 			return err
 		}
@@ -178,7 +194,7 @@ func (r *prefixReader) endScan(ctx context.Context) error {
 		// The frames before the gap come first.
 		return cmp.Or(r.output.flush(), err)
 	}
-	return nil
+	return r.emitFrames()
 }
 
 // checkFinalGaps fails if the read would end at a gap whose part may be among the records of a waived loss.

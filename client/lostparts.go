@@ -7,9 +7,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/assembly"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -84,10 +86,33 @@ func (c *Client) listCopiesOfLostParts(ctx context.Context, records []fetchedRec
 // recordLostParts precedes the emission of records, so that no piece of a held frame with a lost part is emitted.
 func (o *catOutput) recordLostParts(records []fetchedRecord) {
 	for index := range records {
-		if r := &records[index]; r.loss != nil && o.findLoss(r.group) == nil {
+		r := &records[index]
+		switch {
+		case r.loss == nil || o.findLoss(r.group) != nil || o.skipped[r.group] != nil:
+		case o.maySkipPart != nil && o.maySkipPart(r.Request):
+			o.skipped[r.group] = r.loss
+		default:
 			o.lostParts = append(o.lostParts, lostPart{r.Request, r.loss, o.client.runtime.Now()})
 		}
 	}
+}
+
+// skipRecord drops the data of r, whose frames are omitted.
+func (o *catOutput) skipRecord(r *fetchedRecord, loss error) error {
+	if o.isInsideFrame {
+		return loss
+	}
+	o.frame = o.frame[:0]
+	if r.remainingBytes > 0 {
+		return nil
+	}
+	group, first := r.group, &r.group.Parts[0]
+	delete(o.skipped, group)
+	parts := assembly.PartRange{Writer: first.Request.Writer, Range: rangeset.Range{Start: first.Request.Sequence, End: r.Request.Sequence + 1}}
+	o.omitted.Omitted = append(append(o.omitted.Omitted, group.Omitted...), parts)
+	o.omitted.Copies = append(append(o.omitted.Copies, group.Copies...), group.Parts...)
+	o.settings.reportOmission(parts.DescribeOmission(fmt.Sprintf(", which start at offset %d of file %q", first.Offset, first.File)))
+	return nil
 }
 
 // findLoss returns the error of a lost part on which group depends, or nil.
@@ -138,8 +163,8 @@ func (o *catOutput) findLostPart(request record.RequestID) (index int) {
 	return slices.IndexFunc(o.lostParts, func(part lostPart) bool { return part.request == request })
 }
 
-// checkLostParts reads the lost parts again after a new copy of any part, and once per Config.Timeout. It fails if
-// one stays lost although it was already known to have a receipt, or after Config.Timeout without AllowIncomplete.
+// checkLostParts reads the lost parts again after a new copy of any part, and once per Config.Timeout. Without AllowIncomplete, it fails if
+// one stays lost although it was already known to have a receipt, or after Config.Timeout. With it, that read skips a part that has a receipt.
 func (f *follower) checkLostParts() error {
 	if len(f.output.lostParts) == 0 {
 		return nil

@@ -71,7 +71,7 @@ func TestFrameHasTheLocationOfItsReadableCopy(t *testing.T) {
 
 func TestLostPartStopsOnlyItsWriterAndItsSuccessors(t *testing.T) {
 	large := strings.Repeat("x", 3*minPieceBytes)
-	for _, option := range []CatOption{ReuseData(), SplitFrames(), AllowIncomplete()} {
+	for _, option := range []CatOption{ReuseData(), SplitFrames()} {
 		runMock(t, 1, func(m *mockCluster, c *Client) {
 			config, disk := StreamConfig{SpoolDirectory: "/spool"}, memoryfilesystem.New()
 			for _, frames := range [][]string{{"a", large, "c"}, {"successor"}, {"second successor"}} {
@@ -90,6 +90,59 @@ func TestLostPartStopsOnlyItsWriterAndItsSuccessors(t *testing.T) {
 			m.expectFrames(c, position, nil)
 		})
 	}
+}
+
+func TestAllowIncompleteOmitsOnlyTheFramesOfLostParts(t *testing.T) {
+	large, medium := strings.Repeat("x", 3*testPartBytes), strings.Repeat("y", testPartBytes)
+	frames := []string{medium, large, medium + "z", medium, "successor"}
+	frameOfPart := []int{1: 0, 1, 1, 1, 2, 2, 3}
+	for _, lose := range []func(*mockCluster, uint64){
+		func(m *mockCluster, sequence uint64) { m.losePart(sequence) },
+		func(m *mockCluster, sequence uint64) { m.removePart(sequence) },
+	} {
+		for sequence := 1; sequence < len(frameOfPart); sequence++ {
+			runMock(t, 1, func(m *mockCluster, c *Client) {
+				config, disk := StreamConfig{SpoolDirectory: "/spool"}, memoryfilesystem.New()
+				for _, frames := range [][]string{frames[:4], frames[4:]} {
+					s := m.openStream(c, config, disk)
+					s.storeFrames(frames...)
+					m.requireSuccess(s.Close())
+				}
+				lose(m, uint64(sequence))
+				lostFrame := frameOfPart[sequence]
+				m.expectFramesBeforeLoss(c, &Position{}, frames[:lostFrame])
+				var omissions []error
+				position, report := &Position{}, ReportOmissions(func(err error) { omissions = append(omissions, err) })
+				m.expectFrames(c, position, slices.Delete(slices.Clone(frames), lostFrame, lostFrame+1), AllowIncomplete(), report)
+				m.expectFrames(c, position, nil, AllowIncomplete(), report)
+				if len(omissions) != 1 || !errors.Is(omissions[0], ErrDataLost) {
+					t.Errorf("omissions after the loss of part %d = %v, expected one", sequence, omissions)
+				}
+			})
+		}
+	}
+}
+
+func TestFollowerWithAllowIncompletePassesAMissingPart(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		s := m.openStream(c, StreamConfig{})
+		s.storeFrames("a", "b")
+		m.removePart(2)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m.scheduler.After(20*time.Second, cancel)
+		var actual []string
+		for blob, err := range c.Cat(ctx, "camera", Follow(), AllowIncomplete()) {
+			m.requireSuccess(err)
+			if actual = append(actual, string(blob.Data)); len(actual) == 2 {
+				break
+			}
+			s.storeFrames("c")
+		}
+		if expected := []string{"a", "c"}; !slices.Equal(actual, expected) {
+			t.Errorf("frames = %q, expected %q", actual, expected)
+		}
+	})
 }
 
 func TestFrameAfterADeferredOneHasNoneOfItsBytes(t *testing.T) {
@@ -125,7 +178,8 @@ func TestFollowerWaitsForACopyOfALostPart(t *testing.T) {
 		{"copy", false, false, 3 * time.Second, 3 * time.Second, []string{"other", "a", "b"}},
 		{"no copy", false, false, never, 10 * time.Second, []string{"other"}},
 		{"late copy with AllowIncomplete", false, true, 45 * time.Second, 45 * time.Second, []string{"other", "a", "b"}},
-		{"receipt", true, true, never, 0, []string{"other"}},
+		{"receipt", true, false, never, 0, []string{"other"}},
+		{"receipt with AllowIncomplete", true, true, never, 0, []string{"b", "other"}},
 	}
 	for _, testCase := range testCases {
 		runMock(t, 1, func(m *mockCluster, c *Client) {
@@ -147,7 +201,7 @@ func TestFollowerWaitsForACopyOfALostPart(t *testing.T) {
 			for blob, err := range c.Cat(ctx, "camera", options...) {
 				if err != nil {
 					expectCode(t, err, ErrDataLost)
-				} else if actual = append(actual, string(blob.Data)); len(actual) == 3 {
+				} else if actual = append(actual, string(blob.Data)); len(actual) == 3 || slices.Equal(actual, []string{"b", "other"}) {
 					break
 				}
 			}

@@ -42,6 +42,7 @@ type StreamConfig struct {
 	WindowBytes int
 	// SpoolDirectory, unless empty, keeps each frame on a local disk until it is acknowledged. The next
 	// stream with that directory sends and acknowledges what is left, which may repeat acknowledgments.
+	// At a damaged frame that is not known to be saved, it sends the intact ones and fails with ErrDataLost.
 	SpoolDirectory string
 	// SpoolBytes bounds the spool's frames without an acknowledgment. Zero means DefaultSpoolBytes.
 	SpoolBytes int64
@@ -51,7 +52,7 @@ type StreamConfig struct {
 	// not call the stream. An error fails the stream.
 	OnAcknowledgment func([]Acknowledgment) error
 	// OnWarning is told why the stream waits: once per Config.Timeout of an outage, and if the spool
-	// becomes full. It may be called concurrently.
+	// becomes full. It is also told of damaged frames in the spool, with ErrDataLost. It may be called concurrently.
 	OnWarning func(error)
 }
 
@@ -102,7 +103,7 @@ func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamCon
 		},
 	}
 	if path := config.SpoolDirectory; path != "" {
-		writerConfig.Spool = &streamwriter.SpoolConfig{Directory: spool.SelectDirectory(ctx, path), Path: path, ClusterID: sender.clusterID, LimitBytes: config.SpoolBytes}
+		writerConfig.Spool = &streamwriter.SpoolConfig{Directory: spool.SelectDirectory(ctx, path), Path: path, ClusterID: sender.clusterID, LimitBytes: config.SpoolBytes, FullDiskTimeout: c.timeout}
 	}
 	writer, err := streamwriter.Open(ctx, writerConfig)
 	if err != nil {

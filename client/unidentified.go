@@ -26,7 +26,7 @@ func HasUnidentifiedLoss(err error) bool {
 }
 
 // AllowIncomplete lets Cat omit the blobs of a waived unidentified loss. Any of
-// them may be of the prefix, so without this option Cat fails with ErrDataLost.
+// them may be of the prefix, so without this option Cat fails with ErrDataLost. It also omits lost frames: see ReportOmissions.
 // With ResumeFrom, Cat can repeat a plain append that was stored twice, if the copy that it returned before was lost.
 func AllowIncomplete() CatOption { return func(o *catOptions) { o.acceptsLoss = true } }
 

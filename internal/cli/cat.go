@@ -58,7 +58,8 @@ func (c *catCommand) writeBlobs(ctx context.Context, env *environment, output *b
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
 			options = append(options, client.Follow(), client.ReportOutages(env.warnOfOutage))
 		}
-		isEmpty, err := output.copyBlobs(ctx, store, c.Prefix, options)
+		reportOmissions := client.ReportOmissions(func(err error) { fmt.Fprintln(env.stderr, "warning:", err) })
+		isEmpty, err := output.copyBlobs(ctx, store, c.Prefix, append(options, reportOmissions))
 		if isEmpty && err == nil {
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
 		}

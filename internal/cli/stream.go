@@ -195,7 +195,11 @@ type streamOutput struct {
 func (o *streamOutput) printWarning(err error) {
 	o.warningMutex.Lock()
 	defer o.warningMutex.Unlock()
-	fmt.Fprintln(o.env.stderr, "warning: the stream waits:", err)
+	if errors.Is(err, client.ErrDataLost) {
+		fmt.Fprintln(o.env.stderr, "warning:", err)
+	} else {
+		fmt.Fprintln(o.env.stderr, "warning: the stream waits:", err)
+	}
 }
 
 // printAcknowledgments writes the JSON of each frame as one line. Package json would take longer than storing a small frame.

@@ -17,7 +17,7 @@ var _ = registerMutants([]mutant{
 	{"R29", "A receipt after a failure is acknowledged", nameWriterTest("TestNothingIsAcknowledgedAfterAFailure"), []edit{
 		{"client/streamwriter/writer.go", "if w.err == nil {\n\t\tw.ledger.recordReceipt", "if err == nil {\n\t\tw.ledger.recordReceipt"},
 		{"client/streamwriter/writer.go", "w.err == nil || w.ledger.receiptCount > 0", "w.err == nil || w.ledger.receiptCount > 0 || w.inFlightCount > 0"},
-		{"client/streamwriter/writer.go", "signal.Wait(w.ctx, platform.NoTimeout)", "signal.Wait(context.Background(), platform.NoTimeout)"},
+		{"client/streamwriter/writer.go", "signal.Wait(w.ctx, timeout)", "signal.Wait(context.Background(), timeout)"},
 		{"client/streamwriter/writer.go", "cause != nil {", "cause != nil && w.err == nil {"},
 	}},
 	{"R29", "A stream continues after an incomplete frame", nameWriterTest("TestIncompleteFrameEndsTheStream"), []edit{
@@ -64,13 +64,13 @@ var _ = registerMutants([]mutant{
 		{"../client/lostparts.go", "isLost && found.IsPart()", "isLost && false"},
 	}},
 	{"R30", "A successor is returned beyond a lost part", lostPartStop, []edit{
-		{"client/assembly/assembler.go", "&lineage{predecessor, a.writers[predecessor.Writer].predecessors}", "&lineage{predecessor, nil}"},
+		{"client/assembly/assembler.go", "&lineage{w.predecessor, a.writers[w.predecessor.Writer].predecessors}", "&lineage{w.predecessor, nil}"},
 	}},
 	{"R30", "A frame gets the bytes of a deferred one", testID{"client", "TestFrameAfterADeferredOneHasNoneOfItsBytes"}, []edit{
-		{"../client/lostparts.go", "o.frame = o.frame[:0]", ""},
+		{"../client/lostparts.go", "o.frame = o.frame[:0]\n\tif r.remainingBytes == 0 {", "if r.remainingBytes == 0 {"},
 	}},
 	{"R30", "Another frame follows the pieces of a deferred one", testID{"client", "TestLostPartEndsAReadInsideASplitFrame"}, []edit{
-		{"../client/lostparts.go", "if o.isInsideFrame {", "if false {"},
+		{"../client/lostparts.go", "deferRecord(r *fetchedRecord, loss error) error {\n\tif o.isInsideFrame {", "deferRecord(r *fetchedRecord, loss error) error {\n\tif false {"},
 	}},
 	{"R31", "A lost part ends a read without an error", lostPartStop, []edit{
 		{"../client/catreader.go", "if len(r.output.lostParts) > 0 {", "if false {"},
@@ -82,7 +82,7 @@ var _ = registerMutants([]mutant{
 		{"client/assembly/assembler.go", "w.receiptCount = max(w.receiptCount, layout.ReceiptCount)", ""},
 	}},
 	{"R31", "A loss is reported without another look", assemblyScripts, []edit{
-		{"client/assembly/assembler.go", "w.suspicionCount >= lossScanCount", "w.suspicionCount >= 1"},
+		{"client/assembly/assembler.go", "w.suspicionCount >= lossScanCount && ", ""},
 	}},
 	{"R31", "The lost end of a predecessor ends the read", assemblyScripts, []edit{
 		{"client/assembly/assembler.go", "predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)", ""},
@@ -94,7 +94,7 @@ var _ = registerMutants([]mutant{
 		{"../client/catreader.go", "r.hasWaivedLoss.Store(true)", ""},
 	}},
 	{"R32", "A frame is sent before it is synced", spoolCrashes, []edit{
-		{"client/streamwriter/spooling.go", "if needsSync {", "if false && needsSync {"},
+		{"client/streamwriter/spooling.go", "return parts, err, files.Sync()", "return parts, err, nil"},
 	}},
 	{"R32", "A frame is deleted before its acknowledgment", restartedStreams, []edit{
 		{"client/spool/spool.go", "s.segments[1].start.NextFrame <= acknowledgedCount", "s.segments[0].start.NextFrame < acknowledgedCount"},
@@ -103,10 +103,16 @@ var _ = registerMutants([]mutant{
 		{"client/spool/recover.go", "return r.file.Sync()", "return nil"},
 	}},
 	{"R32", "Frames of a failed sync are taken from the page cache", testID{"internal/client/spool", "TestRecoveredFramesAreDurableAfterAFailedSync"}, []edit{
-		{"client/spool/recover.go", "offset := max(r.syncedBytes, 0); offset < r.frameBytes;", "offset := r.frameBytes; offset < r.frameBytes;"},
+		{"client/spool/recover.go", "offset := syncedBytes; offset < keptBytes;", "offset := max(syncedBytes, keptBytes); offset < keptBytes;"},
 	}},
-	{"R32", "Damage to synced frames passes for a torn write", nameWriterTest("TestDamagedSpoolIsReported"), []edit{
-		{"client/spool/recover.go", "if r.hasLaterSync(data, offset) {", "if false && r.hasLaterSync(data, offset) {"},
+	{"R32", "Damage to synced frames passes for a torn write", nameWriterTest("TestSpoolGivesUpOnlyDamagedFrames"), []edit{
+		{"client/spool/spool.go", "return s.saveMarks(marks{s.end, s.marks.firstFrame})", "return nil"},
+	}},
+	{"R29", "A frame is acknowledged after a damaged one", nameWriterTest("TestSpoolGivesUpOnlyDamagedFrames"), []edit{
+		{"client/streamwriter/writer.go", "if w.isDraining() {\n\t\treturn nil", "if false {\n\t\treturn nil"},
+	}},
+	{"R30", "A last piece passes for a frame after a lost part", assemblyScripts, []edit{
+		{"client/assembly/omission.go", " && first.layout.IsFrameStart(first.Length)", ""},
 	}},
 	{"R32", "A restarted writer keeps its ID", nameWriterTest("TestClonedSpoolReusesNoNumber"), []edit{
 		{"client/spool/spool.go", "s.end = s.end.startWriter(config.Writer)", "if len(s.segments) == 0 {\n\t\ts.end = s.end.startWriter(config.Writer)\n\t}"},
@@ -115,10 +121,11 @@ var _ = registerMutants([]mutant{
 		{"client/streamwriter/ledger.go", "next.Request.Sequence == 1 &&", "false &&"},
 	}},
 	{"R32", "A reader returns a writer before its predecessor", assemblyScripts, []edit{
-		{"client/assembly/assembler.go", "return predecessor.Sequence == 0 ||", "return true ||"},
+		{"client/assembly/assembler.go", "return w.predecessor.Sequence > 0 &&", "return false &&"},
 	}},
 	{"R32", "A spool serves another prefix", nameWriterTest("TestSpoolIsLockedAndBound"), []edit{
-		{"client/spool/recover.go", " || header.prefix != s.config.Prefix", ""},
+		{"client/spool/recover.go", " || header.prefix != config.Prefix", ""},
+		{"client/spool/marks.go", "binding != s.config.computeBinding()", "binding == 0"},
 	}},
 	{"R32", "A spool that starts during an outage serves another cluster", testID{"client", "TestSpoolStartsDuringAnOutageAndServesOnlyItsCluster"}, []edit{
 		{"../client/streamwriter.go", "if m.ClusterID != s.clusterID {", "if false {"},

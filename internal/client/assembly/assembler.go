@@ -6,6 +6,7 @@
 package assembly
 
 import (
+	"math"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -34,6 +35,8 @@ type Group struct {
 	Processed rangeset.Set
 	// Copies are those that were dropped since the previous group, of any writer.
 	Copies []ordering.Record
+	// Omitted has the parts of the frames that were skipped since the previous group, of any writer.
+	Omitted []PartRange
 	// Index counts the earlier groups of its Assembler.
 	Index uint64
 	// predecessors are those of the group's writer.
@@ -70,15 +73,16 @@ type fingerprint struct {
 
 func (p *waitingPart) computeFingerprint() fingerprint {
 	layout := p.layout
-	layout.ReceiptCount = 0 // A restarted writer knows of more receipts.
+	layout.ReceiptCount = 0    // A restarted writer knows of more receipts.
+	layout.StartsFrame = false // It may also be of a later release.
 	content := p.Checksum.Extend(layout.Append(nil, p.Length))
 	return fingerprint{p.Request.Sequence, content}
 }
 
 // writer is the state of one stream writer.
 //
-// Invariant: the parts below next are returned or processed, and next starts a frame. Those from next
-// to missing are in waiting, and only the last of them can end a frame.
+// Invariant: the parts below next are returned, processed or skipped, and next starts a frame unless omittedStart is set.
+// Those from next to missing are in waiting, and only the last of them can end a frame.
 type writer struct {
 	id            record.Digest
 	next, missing uint64
@@ -90,21 +94,34 @@ type writer struct {
 	receiptCount uint64
 	// successors wait for the part of this writer that they name.
 	successors []*writer
-	// predecessors is nil until part 1 is returned.
+	// predecessors is nil until a group is returned.
 	predecessors *lineage
-	// The last suspicionCount scans ended without the part suspected, which had a receipt.
+	// predecessor is what part 1 names, and lastPart what a successor names.
+	predecessor record.RequestID
+	lastPart    uint64
+	// The last suspicionCount scans ended without one of the parts up to suspected, which had receipts before them.
 	suspected      uint64
 	suspicionCount int
+	// The parts up to lostEnd that are not found are lost.
+	lostEnd uint64
+	// omittedStart is zero, or the parts from it to next are skipped, and next may not start a frame.
+	omittedStart uint64
 }
 
 // Assembler is not safe for concurrent use.
 type Assembler struct {
+	// SkipsLostParts replaces the failure of EndScan: the frames that have a lost part are omitted.
+	SkipsLostParts bool
+	// OnOmission, unless nil, is told of each omission by TakeGroup.
+	OnOmission func(error)
+
 	writers map[record.Digest]*writer
 	// ordered has the writers in the order of their discovery, and ready those that may have a group.
 	ordered, ready []*writer
 	progress       Progress
 	waitingCount   int
 	copies         []ordering.Record
+	omitted        []PartRange
 	// groupCount and copyCount only grow.
 	groupCount, copyCount uint64
 }
@@ -168,6 +185,8 @@ func (a *Assembler) Add(r ordering.Record) error {
 		predecessor := a.loadWriter(layout.Predecessor.Writer)
 		predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)
 		predecessor.successors = append(predecessor.successors, w)
+		predecessor.lastPart = layout.Predecessor.Sequence
+		w.predecessor = layout.Predecessor
 	}
 	w.waiting[sequence] = part
 	a.waitingCount++
@@ -205,18 +224,30 @@ func (w *writer) rememberPart(part *waitingPart) {
 
 // hasGroup advances w.missing, and reports whether the parts below it complete a frame that may be returned.
 func (a *Assembler) hasGroup(w *writer) bool {
+	return w.omittedStart == 0 && w.completeFrame() && !a.isBeforePredecessor(w)
+}
+
+// completeFrame advances w.missing, and reports whether the parts below it end a frame.
+func (w *writer) completeFrame() bool {
 	for w.missing == w.next || w.waiting[w.missing-1].layout.Continues {
 		if w.waiting[w.missing] == nil {
 			return false
 		}
 		w.missing++
 	}
-	predecessor := w.waiting[w.next].layout.Predecessor
-	return predecessor.Sequence == 0 || a.writers[predecessor.Writer].next > predecessor.Sequence
+	return true
+}
+
+// isBeforePredecessor reports whether the frames of w must wait for those of an earlier writer.
+func (a *Assembler) isBeforePredecessor(w *writer) bool {
+	return w.predecessor.Sequence > 0 && a.writers[w.predecessor.Writer].next <= w.predecessor.Sequence
 }
 
 // TakeGroup returns the earliest next group of any writer, or nil if no writer has one.
 func (a *Assembler) TakeGroup() (*Group, error) {
+	for _, w := range a.ready {
+		a.skipLostFrames(w)
+	}
 	a.ready = slices.DeleteFunc(a.ready, func(w *writer) bool { return !a.hasGroup(w) })
 	if len(a.ready) == 0 {
 		return nil, nil
@@ -227,11 +258,14 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 			w = other
 		}
 	}
-	if predecessor := w.waiting[w.next].layout.Predecessor; predecessor.Sequence > 0 {
-		w.predecessors = &lineage{predecessor, a.writers[predecessor.Writer].predecessors}
+	if w.predecessor.Sequence > 0 && w.predecessors == nil {
+		w.predecessors = &lineage{w.predecessor, a.writers[w.predecessor.Writer].predecessors}
 	}
-	group := &Group{Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies, Index: a.groupCount, predecessors: w.predecessors}
-	a.copies = nil
+	group := &Group{
+		Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies, Omitted: a.omitted,
+		Index: a.groupCount, predecessors: w.predecessors,
+	}
+	a.copies, a.omitted = nil, nil
 	a.groupCount++
 	for sequence := w.next; sequence < w.missing; sequence++ {
 		group.Parts = append(group.Parts, w.waiting[sequence].Record)
@@ -251,19 +285,24 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 }
 
 // EndScan follows a scan of every chain that has proven what it lacks, once TakeGroup has returned nil. It fails if a part
-// that had a receipt is lost. If isSuspected, another scan must decide that.
+// that had a receipt is lost, or with SkipsLostParts lets TakeGroup skip it. If isSuspected, another scan must decide that.
 func (a *Assembler) EndScan() (isSuspected bool, err error) {
 	for _, w := range a.ordered {
 		if !w.lacksSavedPart() {
 			continue
 		}
-		if w.suspected != w.missing {
-			w.suspected, w.suspicionCount = w.missing, 0
+		if w.missing > w.suspected {
+			w.suspected, w.suspicionCount = w.receiptCount, 0
 		}
 		w.suspicionCount++
-		if w.suspicionCount >= lossScanCount {
+		if w.suspicionCount >= lossScanCount && !a.SkipsLostParts {
 			return false, protocol.Errorf(protocol.DataLost, "part %d of stream writer %x had a receipt, and no chain has it", w.missing, w.id)
 		}
+		if w.suspicionCount >= lossScanCount {
+			w.lostEnd = min(w.suspected, math.MaxUint64-1)
+			a.markReady(w)
+		}
+		// A skip may reach a later gap.
 		isSuspected = true
 	}
 	return isSuspected, nil
@@ -278,7 +317,7 @@ func (a *Assembler) FindSuspectedPart() record.RequestID {
 }
 
 func (w *writer) lacksSavedPart() bool {
-	return w.missing <= w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor()
+	return w.lostEnd < w.missing && w.missing <= w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor()
 }
 
 // isBehindPredecessor reports whether w has a whole frame, which only its predecessor can hold back.

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -27,9 +29,9 @@ func newPart(writer byte, sequence uint64, layout record.Part) ordering.Record {
 }
 
 // parsePart parses "a3", part 3 of writer a. A suffix "+" continues its frame, "x" gives it other bytes,
-// "r2" states 2 receipts, and "p2" names part 2 of writer a as its predecessor.
+// "s" states that it starts a frame, "l" makes it long enough for a piece of one, "r2" states 2 receipts, and "p2" names part 2 of writer a as its predecessor.
 func parsePart(text string) ordering.Record {
-	layout := record.Part{Continues: strings.Contains(text, "+")}
+	layout := record.Part{Continues: strings.Contains(text, "+"), StartsFrame: strings.Contains(text, "s")}
 	if _, count, isFound := strings.Cut(text, "r"); isFound {
 		layout.ReceiptCount = uint64(count[0] - '0')
 	}
@@ -40,25 +42,33 @@ func parsePart(text string) ordering.Record {
 	if strings.Contains(text, "x") {
 		part.Checksum++
 	}
+	if strings.Contains(text, "l") {
+		part.Length = record.MinPieceBytes
+	}
 	return part
 }
 
 // runScript adds parts and ends a scan at each "|". It returns the frames, and "?" for a suspected loss.
+// After a first field "!", lost parts are skipped, and "-2:3" reports the omission of parts 2 to 3.
 func runScript(script string) (output []string, err error) {
 	a := NewAssembler(Progress{})
+	script, a.SkipsLostParts = strings.CutPrefix(script, "!")
+	a.OnOmission = func(err error) {
+		fields := strings.Fields(protocol.AsError(err).Message)
+		output = append(output, "-"+fields[5]+":"+fields[7])
+	}
 	for field := range strings.FieldsSeq(script) {
+		var isSuspected bool
 		if field == "|" {
-			isSuspected, err := a.EndScan()
-			if err != nil {
-				return output, err
-			}
-			if isSuspected {
-				output = append(output, "?")
-			}
-			continue
+			isSuspected, err = a.EndScan()
+		} else {
+			err = a.Add(parsePart(field))
 		}
-		if err := a.Add(parsePart(field)); err != nil {
+		if err != nil {
 			return output, err
+		}
+		if isSuspected {
+			output = append(output, "?")
 		}
 		for {
 			group, err := a.TakeGroup()
@@ -98,6 +108,15 @@ func TestScripts(t *testing.T) {
 		{"successor behind a suspected loss", "b1p2 b2r1 a1 | | | a2 |", "a1 ? ? ? a2 b1 b2", nil},
 		{"lost end of a predecessor", "a1 b1p2 | | | |", "a1 ? ? ?", protocol.DataLost},
 		{"lost predecessor", "b1p1 | | | |", "? ? ?", protocol.DataLost},
+		{"skipped frame", "! a1 a3slr2 | | | | |", "a1 ? ? ? ? -2:2 a3", nil},
+		{"skip of several gaps at once", "! a2 a5 a7r6 | | | | |", "? ? ? ? -1:1 a2 -3:4 a5 -6:6 a7", nil},
+		{"skipped pieces", "! a1sl+ a3l+ a4l a5lr2 | | | | |", "? ? ? ? -1:4 a5", nil},
+		{"part of v0.6 that may be a last piece", "! a2lr1 a3l | | | | |", "? ? ? ? -1:2 a3", nil},
+		{"piece that follows a skip later", "! a2l+r1 | | | | a3l a4l", "? ? ? ? -1:2 -3:3 a4", nil},
+		{"no skip without a receipt", "! a2r1 a4r2 | | | | | | | |", "? ? ? ? -1:1 a2", nil},
+		{"receipt that is stated during the scans", "! a2r1 | | a4r3 | | | a3", "? ? ? ? -1:1 a2 ? a3 a4", nil},
+		{"skipped end of a predecessor", "! a1 a2sl+ b1p3 | | | | |", "a1 ? ? ? ? -2:3 b1", nil},
+		{"skip behind a predecessor", "! b1sl+p2 b3r2 a2r1 | | | | |", "? ? ? ? -1:1 a2 -1:2 b3", nil},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -183,6 +202,70 @@ func TestResumedReadersReturnEachFrameOnce(t *testing.T) {
 			}
 		}
 	}
+}
+
+// TestResumedReadersSkipExactlyTheFramesOfLostParts stops each reader at a random group, and loses a tenth of the parts.
+func TestResumedReadersSkipExactlyTheFramesOfLostParts(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		expected, actual := map[string][]uint64{}, map[string][]uint64{}
+		var stored []ordering.Record
+		for _, writer := range []byte("ab") {
+			for sequence := uint64(1); sequence < 40; {
+				first, partCount, isIntact := sequence, 1+random.Uint64N(3), true
+				for ; sequence < first+partCount; sequence++ {
+					part := newPart(writer, sequence, record.Part{ReceiptCount: sequence - 1, StartsFrame: sequence == first, Continues: sequence+1 < first+partCount})
+					part.Length = record.MinPieceBytes
+					isLost := random.IntN(10) == 0
+					if isIntact = isIntact && !isLost; !isLost {
+						stored = append(stored, part)
+					}
+				}
+				if isIntact {
+					expected[string(writer)] = append(expected[string(writer)], first)
+				}
+			}
+		}
+		var progress Progress
+		release := func(r *ordering.Record) {
+			stored = slices.DeleteFunc(stored, func(other ordering.Record) bool { return other == *r })
+		}
+		for remainingCount := 0; remainingCount == 0; {
+			a := NewAssembler(progress.Clone())
+			a.SkipsLostParts = true
+			for _, index := range random.Perm(len(stored)) {
+				if err := a.Add(stored[index]); err != nil {
+					t.Fatalf("seed=%d: %v", seed, err)
+				}
+			}
+			remainingCount = 1 + random.IntN(8)
+			for isSuspected := true; isSuspected && remainingCount > 0; {
+				if group, _ := a.TakeGroup(); group != nil {
+					actual[group.Parts[0].File] = append(actual[group.Parts[0].File], group.Parts[0].Request.Sequence)
+					progress.Add(group, 0, release)
+					remainingCount--
+				} else {
+					isSuspected, _ = a.EndScan()
+				}
+			}
+		}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("seed=%d: frames = %v, expected %v", seed, actual, expected)
+		}
+	}
+}
+
+func TestSkipOfAHugeGapEnds(t *testing.T) {
+	a := NewAssembler(Progress{})
+	a.SkipsLostParts = true
+	err := errors.Join(a.Add(newPart('a', 1<<60, record.Part{ReceiptCount: 1<<60 - 1})), a.Add(newPart('b', 1, record.Part{Predecessor: record.RequestID{Writer: record.Digest{'a'}, Sequence: math.MaxUint64}})))
+	for range lossScanCount {
+		_, _ = a.EndScan()
+	}
+	if group, _ := a.TakeGroup(); err != nil || group == nil {
+		t.Fatalf("group = %v, %v; expected the part after the gap", group, err)
+	}
+	_, _ = a.TakeGroup()
 }
 
 func FuzzProgress(f *testing.F) {

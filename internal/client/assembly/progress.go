@@ -38,17 +38,10 @@ func extendSet(set rangeset.Set, r rangeset.Range) rangeset.Set {
 	return set.Add(r)
 }
 
-// Add records the frame at frameIndex of group. It calls release for each record that no reader of p needs any more.
+// Add records the frame at frameIndex of group, and the omissions before it. It calls release for each record that no reader of p needs any more.
 func (p *Progress) Add(group *Group, frameIndex uint64, release func(*ordering.Record)) {
 	first := group.Parts[0].Request
-	if p.writers == nil {
-		p.writers = map[record.Digest]*writerProgress{}
-	}
-	w := p.writers[first.Writer]
-	if w == nil {
-		w = &writerProgress{}
-		p.writers[first.Writer] = w
-	}
+	w := p.loadWriter(first.Writer)
 	if frameCount := group.Layout.CountFrames(); frameCount > 1 && !w.hasPart(first.Sequence) {
 		if w.Frames == nil {
 			w.Frames = map[uint64]rangeset.Set{}
@@ -60,12 +53,26 @@ func (p *Progress) Add(group *Group, frameIndex uint64, release func(*ordering.R
 		}
 		delete(w.Frames, first.Sequence)
 	}
+	for _, omitted := range group.Omitted {
+		other := p.loadWriter(omitted.Writer)
+		other.Parts = extendSet(other.Parts, omitted.Range)
+	}
 	w.Parts = extendSet(w.Parts, rangeset.Range{Start: first.Sequence, End: first.Sequence + uint64(len(group.Parts))})
 	for _, r := range slices.Concat(group.Parts, group.Copies) {
 		if p.writers[r.Request.Writer].hasPart(r.Request.Sequence) {
 			release(&r)
 		}
 	}
+}
+
+func (p *Progress) loadWriter(id record.Digest) *writerProgress {
+	if p.writers == nil {
+		p.writers = map[record.Digest]*writerProgress{}
+	}
+	if p.writers[id] == nil {
+		p.writers[id] = &writerProgress{}
+	}
+	return p.writers[id]
 }
 
 // IsZero reports whether p has no frame.

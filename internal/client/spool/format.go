@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,12 +12,15 @@ import (
 )
 
 const (
-	segmentMagic  = "CSSP"
-	formatVersion = 1
+	segmentMagic = "CSSP"
+	// A segment of legacyVersion is read, but not written.
+	legacyVersion = 1
+	formatVersion = 2
 	// maxSegmentHeaderBytes exceeds a header with the longest prefix.
 	maxSegmentHeaderBytes = 4096
 
-	partMagic = "CSPT"
+	partMagic       = "CSP2"
+	legacyPartMagic = "CSPT"
 	// maxPartHeaderBytes exceeds a header with the longest attributes.
 	maxPartHeaderBytes = 256
 )
@@ -44,14 +48,15 @@ func (p Position) startWriter(writer record.Digest) Position {
 }
 
 // addPart returns the position after part.
-func (p Position) addPart(part *record.Part) Position {
-	p.Next.Sequence++
-	p.NextFrame += part.CountFrames()
+func (p Position) addPart(part *Entry) Position {
+	p.Next = record.RequestID{Writer: part.Request.Writer, Sequence: part.Request.Sequence + 1}
+	p.NextFrame = part.Frame + part.CountFrames()
 	return p
 }
 
 // segmentHeader starts a segment.
 type segmentHeader struct {
+	version           uint32
 	clusterID, prefix string
 	start             Position
 }
@@ -66,6 +71,21 @@ func readRequestID(decoder *codec.Decoder) (id record.RequestID) {
 	return id
 }
 
+func appendPosition(data []byte, p Position) []byte {
+	return codec.AppendVarint(appendRequestID(appendRequestID(data, p.Next), p.Predecessor), p.NextFrame)
+}
+
+func readPosition(decoder *codec.Decoder) (p Position) {
+	p.Next = readRequestID(decoder)
+	p.Predecessor = readRequestID(decoder)
+	p.NextFrame = decoder.ReadVarint()
+	return p
+}
+
+func appendChecksum(data []byte, seed checksum.Sum) []byte {
+	return codec.AppendUint64(data, uint64(seed.Extend(data)))
+}
+
 // readChecksum reads the checksum of the bytes of data that decoder has consumed, and returns the length of both.
 func readChecksum(decoder *codec.Decoder, data []byte, seed checksum.Sum) (lengthBytes int) {
 	expected := seed.Extend(data[:len(data)-len(decoder.Remaining())])
@@ -76,11 +96,9 @@ func readChecksum(decoder *codec.Decoder, data []byte, seed checksum.Sum) (lengt
 }
 
 func (h *segmentHeader) encode() []byte {
-	data := codec.AppendUint32([]byte(segmentMagic), formatVersion)
+	data := codec.AppendUint32([]byte(segmentMagic), h.version)
 	data = codec.AppendString(codec.AppendString(data, h.clusterID), h.prefix)
-	data = appendRequestID(appendRequestID(data, h.start.Next), h.start.Predecessor)
-	data = codec.AppendVarint(data, h.start.NextFrame)
-	return codec.AppendUint64(data, uint64(checksum.Compute(data)))
+	return appendChecksum(appendPosition(data, h.start), 0)
 }
 
 // decodeSegmentHeader decodes the header at the start of data.
@@ -89,14 +107,13 @@ func decodeSegmentHeader(data []byte) (h segmentHeader, lengthBytes int, err err
 	if string(decoder.ReadBytes(uint64(len(segmentMagic)))) != segmentMagic {
 		return h, 0, fmt.Errorf("%w: the header has no magic", ErrCorrupt)
 	}
-	if version := decoder.ReadUint32(); version != formatVersion {
-		return h, 0, fmt.Errorf("%w, or from a later release: the format version is %d, expected %d", ErrCorrupt, version, formatVersion)
+	h.version = decoder.ReadUint32()
+	if h.version != formatVersion && h.version != legacyVersion {
+		return h, 0, fmt.Errorf("%w, or from a later release: the format version is %d, expected %d", ErrCorrupt, h.version, formatVersion)
 	}
 	h.clusterID = decoder.ReadString()
 	h.prefix = decoder.ReadString()
-	h.start.Next = readRequestID(decoder)
-	h.start.Predecessor = readRequestID(decoder)
-	h.start.NextFrame = decoder.ReadVarint()
+	h.start = readPosition(decoder)
 	lengthBytes = readChecksum(decoder, data, 0)
 	if err := decoder.Err(); err != nil {
 		return h, 0, fmt.Errorf("%w: header: %w", ErrCorrupt, err)
@@ -104,36 +121,60 @@ func decodeSegmentHeader(data []byte) (h segmentHeader, lengthBytes int, err err
 	return h, lengthBytes, nil
 }
 
-// partHeader precedes the payload of a part.
-type partHeader struct {
-	// syncedBytes of the segment were durable when the part was written.
-	syncedBytes int64
-	length      uint64
-	checksum    checksum.Sum
-	attributes  []byte
-}
-
 // computeSeed ties a part's header to its location, so that no payload or stale sector passes for one.
 func computeSeed(writer record.Digest, segmentNumber uint64, offset int64) checksum.Sum {
 	return checksum.Compute(codec.AppendUint64(codec.AppendUint64(writer[:], segmentNumber), uint64(offset)))
 }
 
-func (h *partHeader) encode(seed checksum.Sum) []byte {
-	data := codec.AppendVarint(codec.AppendVarint([]byte(partMagic), uint64(h.syncedBytes)), h.length)
-	data = codec.AppendString(codec.AppendUint64(data, uint64(h.checksum)), string(h.attributes))
-	return codec.AppendUint64(data, uint64(seed.Extend(data)))
+// encodeHeader returns the header of e at offset of the segment segmentNumber.
+func (e *Entry) encodeHeader(segmentNumber uint64, offset int64) []byte {
+	data := codec.AppendVarint(appendRequestID([]byte(partMagic), e.Request), e.Frame)
+	data = codec.AppendUint64(codec.AppendVarint(data, e.Length), uint64(e.Checksum))
+	data = codec.AppendString(data, string(e.Append(nil, e.Request.Sequence)))
+	return appendChecksum(data, computeSeed(e.Request.Writer, segmentNumber, offset))
 }
 
-// decodePartHeader decodes the header at the start of data. h.attributes is part of data.
-func decodePartHeader(data []byte, seed checksum.Sum) (h partHeader, lengthBytes int, isValid bool) {
-	if !bytes.HasPrefix(data, []byte(partMagic)) {
-		return h, 0, false
+// partHeader precedes the payload of a part.
+type partHeader struct {
+	Entry
+	// syncedBytes of a legacy segment were durable when the part was written.
+	syncedBytes int64
+}
+
+// decodePartHeader decodes the header at the start of data, which is at offset of s. A legacy header lacks the
+// request ID and the frame number, and gets those of position. If that is zero, its layout is not decoded.
+func (s *segment) decodePartHeader(data []byte, offset int64, position Position) (h partHeader, isValid bool) {
+	magic := s.selectPartMagic()
+	if !bytes.HasPrefix(data, magic) {
+		return h, false
 	}
-	decoder := codec.NewDecoder(data[len(partMagic):])
-	h.syncedBytes = int64(decoder.ReadVarint())
-	h.length = decoder.ReadVarint()
-	h.checksum = checksum.Sum(decoder.ReadUint64())
-	h.attributes = decoder.ReadBytes(decoder.ReadVarint())
-	lengthBytes = readChecksum(decoder, data, seed)
-	return h, lengthBytes, decoder.Err() == nil && h.length > 0 && h.length <= record.MaxBlobBytes
+	decoder := codec.NewDecoder(data[len(magic):])
+	if s.isLegacy {
+		h.Request, h.Frame = position.Next, position.NextFrame
+		h.syncedBytes = int64(decoder.ReadVarint())
+	} else {
+		h.Request = readRequestID(decoder)
+		h.Frame = decoder.ReadVarint()
+	}
+	h.Length = decoder.ReadVarint()
+	h.Checksum = checksum.Sum(decoder.ReadUint64())
+	attributes := decoder.ReadBytes(decoder.ReadVarint())
+	writer := cmp.Or(s.start.Next.Writer, h.Request.Writer)
+	h.payloadOffset = offset + int64(readChecksum(decoder, data, computeSeed(writer, s.number, offset)))
+	if decoder.Err() != nil || h.Length == 0 || h.Length > record.MaxBlobBytes {
+		return h, false
+	}
+	if h.Request.Sequence == 0 {
+		return h, s.isLegacy
+	}
+	var err error
+	h.Part, err = record.DecodePart(&record.Record{Request: h.Request, Length: h.Length, Attributes: attributes})
+	return h, err == nil
+}
+
+func (s *segment) selectPartMagic() []byte {
+	if s.isLegacy {
+		return []byte(legacyPartMagic)
+	}
+	return []byte(partMagic)
 }

@@ -4,71 +4,93 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/checksum"
-	"github.com/rivenmoor/chainstore/internal/format/record"
 )
-
-// searchBytes is the size of the reads of the end of a segment.
-const searchBytes = 1 << 20
 
 // ErrForeign is wrapped by the error for a spool of another cluster or prefix.
 var ErrForeign = errors.New("the spool belongs to another stream")
 
 // FindClusterID returns the cluster to which the spool in directory is bound. It is empty for a new spool, and
-// after any failure, which Open reports.
-func FindClusterID(directory Directory) string {
-	names, _ := directory.List()
-	index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) })
-	if index < 0 {
-		return ""
-	}
-	file, err := directory.Open(names[index])
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	header, err := (&segmentReader{file: file}).readSegmentHeader()
-	if err != nil {
-		return ""
-	}
-	return header.clusterID
-}
+// if no segment's header is readable.
+func FindClusterID(directory Directory) string { return findSegmentHeader(directory).clusterID }
 
-// recoverSegments sets s.segments and s.end, and returns the parts of all whole frames.
-func (s *Spool) recoverSegments() (entries []Entry, err error) {
-	numbers, err := s.listSegments()
-	if err != nil {
-		return nil, err
-	}
-	for index, number := range numbers {
-		reader := segmentReader{segment: segment{number: number}, isNewest: index == len(numbers)-1}
-		if entries, err = s.recoverSegment(&reader, entries); err != nil {
-			return nil, fmt.Errorf("%s: %w", formatSegmentName(number), err)
+// findSegmentHeader returns the first valid header, or zero.
+func findSegmentHeader(directory Directory) segmentHeader {
+	names, _ := directory.List()
+	for _, name := range names {
+		number, suffix := parseName(name)
+		r := newSegmentReader(segment{number: number})
+		if suffix != segmentSuffix || r.openFile(directory) != nil {
+			continue
+		}
+		data, _ := r.readUpTo(0, maxSegmentHeaderBytes)
+		r.file.Close()
+		if header, _, err := decodeSegmentHeader(data); err == nil {
+			return header
 		}
 	}
-	// A killed writer may have renamed or deleted a segment without a sync.
-	return entries, s.config.Directory.Sync()
+	return segmentHeader{}
 }
 
-// listSegments deletes unfinished segments, and returns the numbers of the others in order.
+func (c *Config) newForeignError(header segmentHeader) error {
+	return fmt.Errorf("%w: it has cluster %q and prefix %q, expected %q and %q", ErrForeign, header.clusterID, header.prefix, c.ClusterID, c.Prefix)
+}
+
+// parseName returns an empty suffix unless name starts with a segment's name.
+func parseName(name string) (number uint64, suffix string) {
+	digits, _, _ := strings.Cut(name, ".")
+	number, _ = strconv.ParseUint(digits, 10, 64)
+	if number == 0 || !strings.HasPrefix(name, formatSegmentName(number)) {
+		return 0, ""
+	}
+	return number, name[len(digits):]
+}
+
+// recoverSegments sets s.segments, s.end and s.marks, and makes the whole frames durable.
+func (s *Spool) recoverSegments() error {
+	hasMarks, err := s.loadMarks()
+	if err != nil {
+		return err
+	}
+	numbers, err := s.listSegments()
+	if err != nil {
+		return err
+	}
+	s.end = s.marks.end
+	s.segments = make([]segment, len(numbers))
+	for index, number := range slices.Backward(numbers) {
+		s.segments[index].number = number
+		if err := s.recoverSegment(index, hasMarks); err != nil {
+			return fmt.Errorf("%s: %w", formatSegmentName(number), err)
+		}
+	}
+	s.storedCount = min(s.storedCount, s.end.NextFrame)
+	next := marks{s.end, s.marks.firstFrame}
+	if !hasMarks && len(s.segments) > 0 {
+		next.firstFrame = s.segments[0].start.NextFrame
+	}
+	// A killed writer may have renamed or deleted a file without a sync.
+	if err := s.config.Directory.Sync(); err != nil {
+		return err
+	}
+	return s.saveMarks(next)
+}
+
+// listSegments deletes unfinished files, and returns the numbers of the segments in order.
 func (s *Spool) listSegments() (numbers []uint64, err error) {
 	names, err := s.config.Directory.List()
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range names {
-		digits, _, _ := strings.Cut(name, ".")
-		number, _ := strconv.ParseUint(digits, 10, 64)
-		switch name {
-		case formatSegmentName(number):
+		number, suffix := parseName(name)
+		if suffix == segmentSuffix {
 			numbers = append(numbers, number)
-		case formatSegmentName(number) + temporarySuffix:
+		} else if suffix == segmentSuffix+temporarySuffix || name == marksName+temporarySuffix {
 			if err := s.config.Directory.Remove(name); err != nil {
 				return nil, err
 			}
@@ -77,118 +99,91 @@ func (s *Spool) listSegments() (numbers []uint64, err error) {
 	return numbers, nil
 }
 
-func (s *Spool) recoverSegment(r *segmentReader, entries []Entry) (_ []Entry, err error) {
-	if r.file, err = s.config.Directory.Open(formatSegmentName(r.number)); err != nil {
-		return nil, err
+// recoverSegment completes s.segments[index], after the later ones.
+func (s *Spool) recoverSegment(index int, hasMarks bool) error {
+	r := newSegmentReader(s.segments[index])
+	if err := r.openFile(s.config.Directory); err != nil {
+		return err
 	}
 	defer r.file.Close()
-	header, err := r.readSegmentHeader()
-	switch {
-	case err != nil:
-		return nil, err
-	case header.clusterID != s.config.ClusterID || header.prefix != s.config.Prefix:
-		return nil, fmt.Errorf("%w: it has cluster %q and prefix %q, expected %q and %q", ErrForeign, header.clusterID, header.prefix, s.config.ClusterID, s.config.Prefix)
-	case len(s.segments) > 0 && r.start != s.end && r.start != s.end.startWriter(r.start.Next.Writer):
-		return nil, fmt.Errorf("%w: the segment starts with frame %d, and the valid frames of the previous one end before %d", ErrCorrupt, r.start.NextFrame, s.end.NextFrame)
+	isNewest := index == len(s.segments)-1
+	endFrame := s.marks.end.NextFrame
+	if !isNewest {
+		endFrame = s.segments[index+1].start.NextFrame
 	}
-	s.segments = append(s.segments, r.segment)
-	if entries, s.end, err = r.appendEntries(entries); err != nil || !r.isNewest {
-		return entries, err
+	if err := r.readSegmentHeader(&s.config, hasMarks, endFrame); err != nil {
+		return err
 	}
-	return entries, r.removeTornEnd()
+	s.segments[index] = r.segment
+	if isNewest {
+		return s.removeTornEnd(&r, hasMarks)
+	}
+	if r.start.NextFrame > endFrame {
+		return fmt.Errorf("%w: the segment starts with frame %d, and the next one with frame %d", ErrCorrupt, r.start.NextFrame, endFrame)
+	}
+	return nil
 }
 
-// segmentReader reads one segment of an earlier writer.
-type segmentReader struct {
-	segment
-	// Only the newest segment can have a torn end. The payloads of the others are verified when they are sent.
-	isNewest  bool
-	file      File
-	sizeBytes int64
-	// validBytes is the end of the last valid part, and frameBytes that of the last whole frame.
-	validBytes, frameBytes int64
-	// syncedBytes is what the last part states.
-	syncedBytes int64
-}
-
-// readUpTo returns the bytes at offset. There are fewer than lengthBytes at the end of the file.
-func (r *segmentReader) readUpTo(offset int64, lengthBytes int) ([]byte, error) {
-	data := make([]byte, max(min(int64(lengthBytes), r.sizeBytes-offset), 0))
-	if _, err := r.file.ReadAt(data, offset); err != nil && (len(data) > 0 || !errors.Is(err, io.EOF)) {
-		return nil, err
-	}
-	return data, nil
-}
-
-func (r *segmentReader) readSegmentHeader() (header segmentHeader, err error) {
-	if r.sizeBytes, err = r.file.Size(); err != nil {
-		return header, err
-	}
+// readSegmentHeader completes r.segment. With an invalid header, that starts at its first valid part, or else at endFrame.
+// Only valid marks show that such a segment is not of a later release.
+func (r *segmentReader) readSegmentHeader(config *Config, hasMarks bool, endFrame uint64) error {
 	data, err := r.readUpTo(0, maxSegmentHeaderBytes)
 	if err != nil {
-		return header, err
+		return err
 	}
-	header, headerBytes, err := decodeSegmentHeader(data)
-	r.start = header.start
-	r.validBytes = int64(headerBytes)
-	r.frameBytes = r.validBytes
-	return header, err
-}
-
-// appendEntries appends the parts of the valid, whole frames, and returns the position after them.
-func (r *segmentReader) appendEntries(entries []Entry) (_ []Entry, end Position, err error) {
-	end = r.start
-	wholeCount := len(entries)
-	for position := end; ; {
-		entry, isValid, err := r.readEntry(position.Next)
-		if !isValid {
-			return entries[:wholeCount], end, err
+	header, headerBytes, headerError := decodeSegmentHeader(data)
+	if headerError == nil {
+		if header.clusterID != config.ClusterID || header.prefix != config.Prefix {
+			return config.newForeignError(header)
 		}
-		entries = append(entries, entry)
-		position = position.addPart(&entry.Part)
-		r.validBytes = entry.payloadOffset + int64(entry.Length)
-		if !entry.Continues {
-			end = position
-			wholeCount = len(entries)
-			r.frameBytes = r.validBytes
+		r.start, r.headerBytes, r.isLegacy = header.start, int64(headerBytes), header.version == legacyVersion
+		r.position, r.offset = r.start, r.headerBytes
+		return nil
+	}
+	first, isFound, err := r.findEntry()
+	switch {
+	case err != nil:
+		return err
+	case !hasMarks || !isFound && bytes.Contains(data, []byte(legacyPartMagic)):
+		return headerError
+	case isFound:
+		r.start.NextFrame = first.Frame
+	default:
+		r.start.NextFrame = endFrame
+	}
+	return nil
+}
+
+// removeTornEnd truncates the newest segment to its whole frames, advances s.end to them, and syncs them, which a
+// killed writer may not have done. Only a frame beyond the marks can be torn. Without marks, any frame that has
+// its full length may have been sent, so it stays even if its payload is invalid.
+func (s *Spool) removeTornEnd(r *segmentReader, hasMarks bool) error {
+	syncedEnd := s.marks.end.NextFrame
+	if r.start.Next.Sequence > 0 && r.start.NextFrame >= syncedEnd {
+		s.end = r.start
+	}
+	syncedBytes, keptBytes := r.offset, r.offset
+	for {
+		entry, isFound, err := r.findEntry()
+		isFound = isFound && entry.payloadOffset+int64(entry.Length) <= r.sizeBytes
+		if isFound && hasMarks && entry.Frame >= syncedEnd {
+			isFound, err = r.checkUnsyncedPart(&entry, syncedEnd)
 		}
-	}
-}
-
-// readEntry reads the part at r.validBytes.
-func (r *segmentReader) readEntry(request record.RequestID) (entry Entry, isValid bool, err error) {
-	data, err := r.readUpTo(r.validBytes, maxPartHeaderBytes)
-	header, headerBytes, isValid := decodePartHeader(data, computeSeed(request.Writer, r.number, r.validBytes))
-	entry = Entry{Request: request, Length: header.length, Checksum: header.checksum, segmentNumber: r.number, payloadOffset: r.validBytes + int64(headerBytes)}
-	if !isValid || entry.payloadOffset+int64(entry.Length) > r.sizeBytes {
-		return entry, false, err
-	}
-	if entry.Part, err = record.DecodePart(&record.Record{Request: request, Length: header.length, Attributes: header.attributes}); err != nil {
-		return entry, false, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	r.syncedBytes = header.syncedBytes
-	if !r.isNewest {
-		return entry, true, nil
-	}
-	payload := buffer.Get(int(entry.Length))
-	defer payload.Release()
-	_, err = r.file.ReadAt(payload.Bytes, entry.payloadOffset)
-	return entry, err == nil && checksum.Compute(payload.Bytes) == entry.Checksum, err
-}
-
-// removeTornEnd truncates the segment to its whole frames, and syncs them, which a killed writer may not have done.
-func (r *segmentReader) removeTornEnd() error {
-	for offset := r.validBytes; offset < r.sizeBytes; offset += searchBytes {
-		data, err := r.readUpTo(offset, searchBytes+maxPartHeaderBytes)
 		if err != nil {
 			return err
 		}
-		if r.hasLaterSync(data, offset) {
-			return fmt.Errorf("%w: the synced part at offset %d is invalid", ErrCorrupt, r.validBytes)
+		if !isFound {
+			break
+		}
+		r.passEntry(&entry)
+		if entry.Frame < syncedEnd {
+			syncedBytes, keptBytes = r.offset, r.offset
+		} else if !entry.Continues {
+			s.end, keptBytes = r.position, r.offset
 		}
 	}
 	// After a failed sync, the page cache has bytes that no later sync would write.
-	for offset := max(r.syncedBytes, 0); offset < r.frameBytes; offset += searchBytes {
+	for offset := syncedBytes; offset < keptBytes; offset += searchBytes {
 		data, err := r.readUpTo(offset, searchBytes)
 		if err != nil {
 			return err
@@ -197,23 +192,18 @@ func (r *segmentReader) removeTornEnd() error {
 			return err
 		}
 	}
-	if err := r.file.Truncate(r.frameBytes); err != nil {
+	if err := r.file.Truncate(keptBytes); err != nil {
 		return err
 	}
 	return r.file.Sync()
 }
 
-// hasLaterSync reports whether a header in data, which is at offset, was written after the first invalid part was synced.
-func (r *segmentReader) hasLaterSync(data []byte, offset int64) bool {
-	for start := 0; ; start++ {
-		distance := bytes.Index(data[start:], []byte(partMagic))
-		if distance < 0 {
-			return false
-		}
-		start += distance
-		header, _, isValid := decodePartHeader(data[start:], computeSeed(r.start.Next.Writer, r.number, offset+int64(start)))
-		if isValid && header.syncedBytes > r.validBytes {
-			return true
-		}
+// checkUnsyncedPart reports whether entry is intact, and no part is missing between the frames below syncedEnd and it.
+func (r *segmentReader) checkUnsyncedPart(entry *Entry, syncedEnd uint64) (isValid bool, err error) {
+	if entry.Request != r.position.Next && (entry.Frame != syncedEnd || !entry.isFirstPiece()) {
+		return false, nil
 	}
+	payload := buffer.Get(int(entry.Length))
+	defer payload.Release()
+	return r.readPayload(entry, payload.Bytes)
 }

@@ -1,23 +1,30 @@
-// Package spool keeps the parts of a stream on a local disk until their frames are acknowledged.
+// Package spool keeps the parts of a stream on a local disk until their frames are acknowledged. See journal/spool-damage.md.
 //
-// A spool is a directory of segments, NUMBER.spool. A segment has whole frames of one writer, and is synced
-// before the next one exists. Segments are deleted oldest first. The newest always stays, because its
-// header tells the next writer its predecessor and its first frame's number.
+// A spool is a directory with the file "marks" and segments, NUMBER.spool. A segment has whole frames of one writer, and
+// is synced before the next one exists. Segments are deleted oldest first, and the newest always stays. The marks are synced after
+// the frames that they cover, and before those are sent. Either they or the newest segment tell the next writer its position.
 //
-// Integers are little-endian, a varint is unsigned LEB128, a string is a varint length and its bytes,
-// and a checksum is CRC-64/NVME. Sizes are in bytes.
+// Integers are little-endian, a varint is unsigned LEB128, a string is a varint length and its bytes, and a checksum is
+// CRC-64/NVME. Sizes are in bytes. A request ID is a writer (16) and a sequence (varint). A position is the request IDs
+// of the next part and of its writer's predecessor, and the next frame's number (varint).
 //
-//	header     "CSSP", version (4), cluster ID and prefix (strings), the first part's writer (16) and sequence
-//	           (varint), the same of the writer's predecessor, the first frame's number (varint), checksum (8)
-//	each part  "CSPT", the segment's synced length and the payload's length (varints), the payload's
+//	header     "CSSP", version (4), cluster ID and prefix (strings), the first part's position, checksum (8)
+//	each part  "CSP2", request ID, its first frame's number and the payload's length (varints), the payload's
 //	           checksum (8), a record.Part (string), checksum (8), payload
+//	marks      "CSSM", version (4), the checksum of cluster ID and prefix (8), the position after the synced frames, the
+//	           first frame that is not deleted (varint), checksum (8); at offset 96, the count of stored frames (8), checksum (8)
 //
 // The checksum of a part's header starts with the writer (16), the segment's number (8) and the header's offset (8).
+//
+// Version 1 has no marks. Its parts start with "CSPT" and the segment's synced length (varint) instead of a request ID and a frame's number.
 package spool
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"sync"
+	"syscall"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -44,74 +51,88 @@ type Entry struct {
 	record.Part
 	Length   uint64
 	Checksum checksum.Sum
-	// Append sets the other fields.
-	segmentNumber uint64
+	// Frame is the number of the first frame of which the part has bytes. Append sets it.
+	Frame         uint64
 	payloadOffset int64
 }
 
+func (e *Entry) isFirstPiece() bool { return e.StartsFrame || len(e.Frames) > 0 }
+
 type segment struct {
 	number uint64
-	start  Position
+	// If the header is invalid, start has only a frame's number, and headerBytes is zero.
+	start       Position
+	headerBytes int64
+	isLegacy    bool
 }
 
 func formatSegmentName(number uint64) string { return fmt.Sprintf("%016d%s", number, segmentSuffix) }
 
-// Spool is an open spool. Read may run concurrently with any method. After an error of another one, only Close may follow.
+// IsFull reports whether err is that of a disk without space.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Spool is an open spool. RecordStored and a Reader may run concurrently with any method but Close. Append and Trim
+// may be repeated after an error for which IsFull holds. After another error, only Close may follow.
 type Spool struct {
-	config   Config
-	unlock   func()
-	segments []segment
+	config Config
+	unlock func()
 	// file is the newest segment, unless that is an earlier writer's.
-	file                   File
-	sizeBytes, syncedBytes int64
+	file      File
+	sizeBytes int64
+	// syncError is the first failure of a sync, whose repetition would succeed without the bytes.
+	syncError error
 	// end follows the last whole frame, and nextPart the last part.
 	end, nextPart Position
+	marks         marks
+	storedCount   uint64
+
+	// mutex guards the changes of these fields, and their use by the concurrent callers. It is not held during I/O.
+	mutex     sync.Mutex
+	segments  []segment
+	marksFile File
 }
 
-// Open locks the spool, and returns the parts of the whole frames that earlier writers left there. They are
-// synced, and the first belongs to the frame firstFrame.
-func Open(config Config) (s *Spool, entries []Entry, firstFrame uint64, err error) {
+// Open locks the spool, and syncs the whole frames that earlier writers left there.
+func Open(config Config) (s *Spool, err error) {
 	s = &Spool{config: config}
 	if s.unlock, err = config.Directory.Lock(); err != nil {
-		return nil, nil, 0, err
+		return nil, err
 	}
-	if entries, err = s.recoverSegments(); err != nil {
-		s.unlock()
-		return nil, nil, 0, err
-	}
-	if len(s.segments) > 0 {
-		firstFrame = s.segments[0].start.NextFrame
+	if err := s.recoverSegments(); err != nil {
+		return nil, cmp.Or(err, s.Close())
 	}
 	s.end = s.end.startWriter(config.Writer)
 	s.nextPart = s.end
-	return s, entries, firstFrame, nil
+	return s, nil
 }
 
 // End returns the position after the last whole frame.
 func (s *Spool) End() Position { return s.end }
 
-// Append writes the next part, and completes entry.
+// StoredCount returns the last argument of RecordStored that Open has found, or less.
+func (s *Spool) StoredCount() uint64 { return s.storedCount }
+
+// Append writes the next part.
 func (s *Spool) Append(entry *Entry, payload []byte) error {
-	if entry.Request != s.nextPart.Next {
-		panic(fmt.Sprintf("spool: part is %v, expected %v", entry.Request, s.nextPart.Next))
+	if entry.Request != s.nextPart.Next || entry.isFirstPiece() == s.hasOpenFrame() {
+		panic(fmt.Sprintf("spool: part is %v with %+v, expected %v with has_open_frame=%t", entry.Request, entry.Part, s.nextPart.Next, s.hasOpenFrame()))
 	}
 	if s.file == nil || s.sizeBytes >= s.config.SegmentBytes && !s.hasOpenFrame() {
 		if err := s.startSegment(); err != nil {
 			return err
 		}
 	}
-	entry.segmentNumber = s.segments[len(s.segments)-1].number
-	header := partHeader{s.syncedBytes, entry.Length, entry.Checksum, entry.Append(nil, entry.Request.Sequence)}
-	encoded := header.encode(computeSeed(entry.Request.Writer, entry.segmentNumber, s.sizeBytes))
-	entry.payloadOffset = s.sizeBytes + int64(len(encoded))
-	if _, err := s.file.WriteAt(encoded, s.sizeBytes); err != nil {
+	entry.Frame = s.nextPart.NextFrame
+	header := entry.encodeHeader(s.segments[len(s.segments)-1].number, s.sizeBytes)
+	entry.payloadOffset = s.sizeBytes + int64(len(header))
+	if _, err := s.file.WriteAt(header, s.sizeBytes); err != nil {
 		return err
 	}
 	if _, err := s.file.WriteAt(payload, entry.payloadOffset); err != nil {
 		return err
 	}
 	s.sizeBytes = entry.payloadOffset + int64(len(payload))
-	s.nextPart = s.nextPart.addPart(&entry.Part)
+	s.nextPart = s.nextPart.addPart(entry)
 	if !entry.Continues {
 		s.end = s.nextPart
 	}
@@ -120,16 +141,22 @@ func (s *Spool) Append(entry *Entry, payload []byte) error {
 
 func (s *Spool) hasOpenFrame() bool { return s.nextPart != s.end }
 
-// Sync makes every appended part durable.
+// Sync makes every whole frame durable, and then the marks that say so.
 func (s *Spool) Sync() error {
-	if s.syncedBytes == s.sizeBytes {
-		return nil
+	if s.syncError != nil || s.end.NextFrame == s.marks.end.NextFrame {
+		return s.syncError
 	}
-	if err := s.file.Sync(); err != nil {
+	if err := s.syncFile(s.file); err != nil {
 		return err
 	}
-	s.syncedBytes = s.sizeBytes
-	return nil
+	return s.saveMarks(marks{s.end, s.marks.firstFrame})
+}
+
+func (s *Spool) syncFile(file File) error {
+	if s.syncError == nil {
+		s.syncError = file.Sync()
+	}
+	return s.syncError
 }
 
 // startSegment publishes a segment that starts at s.end.
@@ -137,86 +164,104 @@ func (s *Spool) startSegment() error {
 	if err := cmp.Or(s.Sync(), s.closeFile()); err != nil {
 		return err
 	}
-	next := segment{number: 1, start: s.end}
+	if s.marksFile == nil {
+		if err := s.createMarks(); err != nil {
+			return err
+		}
+	}
+	header := (&segmentHeader{formatVersion, s.config.ClusterID, s.config.Prefix, s.end}).encode()
+	next := segment{number: 1, start: s.end, headerBytes: int64(len(header))}
 	if len(s.segments) > 0 {
 		next.number = s.segments[len(s.segments)-1].number + 1
 	}
-	header := (&segmentHeader{s.config.ClusterID, s.config.Prefix, next.start}).encode()
-	name := formatSegmentName(next.number)
-	if err := publishFile(s.config.Directory, name, header); err != nil {
-		return err
-	}
-	file, err := s.config.Directory.Open(name)
+	file, err := publishFile(s.config.Directory, formatSegmentName(next.number), header)
 	if err != nil {
 		return err
 	}
-	s.segments = append(s.segments, next)
+	s.setSegments(append(s.segments, next))
 	s.file = file
-	s.sizeBytes = int64(len(header))
-	s.syncedBytes = s.sizeBytes
+	s.sizeBytes = next.headerBytes
 	return nil
 }
 
-func publishFile(directory Directory, name string, content []byte) error {
+func (s *Spool) setSegments(segments []segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments = segments
+}
+
+// publishFile creates the file called name atomically, and opens it.
+func publishFile(directory Directory, name string, content []byte) (File, error) {
 	file, err := directory.Create(name + temporarySuffix)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	_, err = file.WriteAt(content, 0)
-	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		return err
+	err = cmp.Or(err, file.Sync(), file.Close())
+	if err == nil {
+		err = directory.Rename(name+temporarySuffix, name)
 	}
-	if err := directory.Rename(name+temporarySuffix, name); err != nil {
-		return err
-	}
-	return directory.Sync()
-}
-
-// Read fills payload, which has entry.Length bytes, with the verified payload of entry.
-func (s *Spool) Read(entry *Entry, payload []byte) error {
-	name := formatSegmentName(entry.segmentNumber)
-	file, err := s.config.Directory.Open(name)
 	if err != nil {
-		return err
+		return nil, cmp.Or(err, directory.Remove(name+temporarySuffix))
 	}
-	defer file.Close()
-	if _, err := file.ReadAt(payload, entry.payloadOffset); err != nil {
-		return fmt.Errorf("read %s at offset %d: %w", name, entry.payloadOffset, err)
+	if err := directory.Sync(); err != nil {
+		return nil, err
 	}
-	if checksum.Compute(payload) != entry.Checksum {
-		return fmt.Errorf("%w: %s has a checksum mismatch at offset %d", ErrCorrupt, name, entry.payloadOffset)
-	}
-	return nil
+	return directory.Open(name)
 }
 
-// Trim deletes the segments that have only frames below acknowledgedCount. Unless isFinal, the
-// newest stays until it is full.
-func (s *Spool) Trim(acknowledgedCount uint64, isFinal bool) error {
+// Trim deletes the segments that have only frames below acknowledgedCount. Unless includesNewest, the
+// newest stays until it is full. If isFinal, the pieces of a frame that is not whole are deleted too.
+func (s *Spool) Trim(acknowledgedCount uint64, includesNewest, isFinal bool) error {
 	if err := s.deleteSegments(acknowledgedCount); err != nil || len(s.segments) == 0 || acknowledgedCount < s.end.NextFrame {
 		return err
 	}
 	isEmpty := s.segments[0].start.NextFrame == s.end.NextFrame && !s.hasOpenFrame()
-	isFull := (s.file == nil || s.sizeBytes >= s.config.SegmentBytes) && !s.hasOpenFrame()
-	if isEmpty || !isFull && !isFinal {
+	isFull := s.file == nil || s.sizeBytes >= s.config.SegmentBytes
+	if isEmpty || s.hasOpenFrame() && !isFinal || !isFull && !includesNewest {
 		return nil
 	}
 	s.nextPart = s.end
-	if err := s.startSegment(); err != nil {
+	err := s.startSegment()
+	if IsFull(err) && s.marksFile != nil {
+		if err = s.truncateNewest(); err == nil {
+			err = s.startSegment()
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return s.deleteSegments(acknowledgedCount)
 }
 
+// truncateNewest frees the space for the next segment, once every frame is acknowledged.
+func (s *Spool) truncateNewest() error {
+	if err := s.saveMarks(marks{s.end, s.end.NextFrame}); err != nil {
+		return err
+	}
+	newest := s.segments[len(s.segments)-1]
+	file, err := s.config.Directory.Open(formatSegmentName(newest.number))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Truncate(newest.headerBytes), file.Close())
+}
+
 func (s *Spool) deleteSegments(acknowledgedCount uint64) error {
 	for len(s.segments) > 1 && s.segments[1].start.NextFrame <= acknowledgedCount {
+		if firstFrame := s.segments[1].start.NextFrame; firstFrame > s.marks.firstFrame {
+			if err := s.saveMarks(marks{s.marks.end, firstFrame}); err != nil {
+				return err
+			}
+		}
 		if err := s.config.Directory.Remove(formatSegmentName(s.segments[0].number)); err != nil {
 			return err
 		}
+		s.setSegments(s.segments[1:])
 		// A power loss must not restore this segment without the next one.
 		if err := s.config.Directory.Sync(); err != nil {
 			return err
 		}
-		s.segments = s.segments[1:]
 	}
 	return nil
 }
@@ -233,5 +278,8 @@ func (s *Spool) closeFile() error {
 // Close unlocks the spool. It syncs nothing.
 func (s *Spool) Close() error {
 	defer s.unlock()
+	if s.marksFile != nil {
+		defer s.marksFile.Close()
+	}
 	return s.closeFile()
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -21,8 +22,10 @@ import (
 )
 
 const (
-	fixturePath  = "testdata/version-1.spool"
-	firstSegment = "0000000000000001.spool"
+	legacyFixturePath = "testdata/version-1.spool"
+	fixturePath       = "testdata/version-2.spool"
+	marksFixturePath  = "testdata/version-2.marks"
+	firstSegment      = "0000000000000001.spool"
 )
 
 var writesFixture = flag.Bool("write-fixture", false, "write "+fixturePath)
@@ -50,49 +53,105 @@ func appendPart(s *spool.Spool, part storedPart) error {
 	return s.Append(&spool.Entry{Request: part.request, Part: part.layout, Length: uint64(len(payload)), Checksum: checksum.Compute(payload)}, payload)
 }
 
-func readParts(s *spool.Spool, entries []spool.Entry) (parts []storedPart, err error) {
-	for _, entry := range entries {
+// readParts returns the intact parts, and the ranges of the damaged frames.
+func readParts(s *spool.Spool) (parts []storedPart, damage []spool.DamageError, err error) {
+	reader := s.NewReader()
+	defer reader.Close()
+	for reader.NextFrame() < s.End().NextFrame {
+		entry, err := reader.ReadEntry(s.End().NextFrame)
 		payload := make([]byte, entry.Length)
-		if err := s.Read(&entry, payload); err != nil {
-			return nil, err
+		if err == nil {
+			err = reader.ReadPayload(&entry, payload)
 		}
-		parts = append(parts, storedPart{entry.Request, entry.Part, string(payload)})
+		if frames, isDamaged := errors.AsType[*spool.DamageError](err); isDamaged {
+			damage = append(damage, *frames)
+		} else if err != nil {
+			return nil, nil, err
+		} else {
+			parts = append(parts, storedPart{entry.Request, entry.Part, string(payload)})
+		}
 	}
-	return parts, nil
+	return parts, damage, nil
 }
 
 var fixtureParts = []storedPart{
-	{record.RequestID{Writer: record.Digest{1}, Sequence: 1}, record.Part{Continues: true}, "first "},
+	{record.RequestID{Writer: record.Digest{1}, Sequence: 1}, record.Part{Continues: true, StartsFrame: true}, "first "},
 	{record.RequestID{Writer: record.Digest{1}, Sequence: 2}, record.Part{}, "frame"},
 	{record.RequestID{Writer: record.Digest{1}, Sequence: 3}, record.Part{Frames: []record.FrameRun{{Length: 2, Count: 3}}}, "aabbcc"},
 }
 
-func TestFixtureOfVersion1Opens(t *testing.T) {
+// copyFixtures returns a disk whose spool has the fixture at each path, by name.
+func copyFixtures(t *testing.T, paths map[string]string) *memoryfilesystem.FileSystem {
+	disk := memoryfilesystem.New()
+	requireSuccess(t, disk.MakeDirectory("/spool"))
+	for name, path := range paths {
+		content, err := os.ReadFile(path)
+		requireSuccess(t, err, filesystem.WriteFileAtomically(disk, "/spool/"+name, content))
+	}
+	return disk
+}
+
+func openSpool(disk *memoryfilesystem.FileSystem, writer byte) (*spool.Spool, error) {
+	return spool.Open(newConfig(spooltest.Directory{FileSystem: disk, Path: "/spool"}, writer))
+}
+
+var (
+	legacyFixtures = map[string]string{firstSegment: legacyFixturePath}
+	fixtures       = map[string]string{firstSegment: fixturePath, "marks": marksFixturePath}
+)
+
+func TestWriterMatchesTheFixtures(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "spool")
 	directory := spool.SelectDirectory(t.Context(), path)
-	s, _, _, err := spool.Open(newConfig(directory, 1))
+	s, err := spool.Open(newConfig(directory, 1))
 	requireSuccess(t, err)
-	if _, _, _, err := spool.Open(newConfig(directory, 2)); !errors.Is(err, filelock.ErrLocked) {
+	if _, err := spool.Open(newConfig(directory, 2)); !errors.Is(err, filelock.ErrLocked) {
 		t.Errorf("error of a second writer = %v, expected %v", err, filelock.ErrLocked)
 	}
 	for _, part := range fixtureParts {
 		requireSuccess(t, appendPart(s, part), s.Sync())
 	}
-	written, err := os.ReadFile(filepath.Join(path, firstSegment))
-	requireSuccess(t, err, s.Close())
-	if *writesFixture {
-		requireSuccess(t, os.WriteFile(fixturePath, written, 0o644))
+	s.RecordStored(1)
+	requireSuccess(t, s.Close())
+	for name, fixturePath := range fixtures {
+		written, err := os.ReadFile(filepath.Join(path, name))
+		requireSuccess(t, err)
+		if *writesFixture {
+			requireSuccess(t, os.WriteFile(fixturePath, written, 0o644))
+		}
+		if fixture, err := os.ReadFile(fixturePath); err != nil || !bytes.Equal(written, fixture) {
+			t.Errorf("%s = %x, expected %x, %v; a change needs a new version", name, written, fixture, err)
+		}
 	}
-	if fixture, err := os.ReadFile(fixturePath); err != nil || !bytes.Equal(written, fixture) {
-		t.Fatalf("segment = %x, expected %x, %v; a change needs a new version", written, fixture, err)
+}
+
+func TestFixturesOfEachVersionOpenAndContinue(t *testing.T) {
+	added := storedPart{record.RequestID{Writer: record.Digest{2}, Sequence: 1}, record.Part{StartsFrame: true}, "added"}
+	for _, paths := range []map[string]string{legacyFixtures, fixtures} {
+		disk := copyFixtures(t, paths)
+		s, err := openSpool(disk, 2)
+		requireSuccess(t, err)
+		if expected := (spool.Position{Next: added.request, NextFrame: 4, Predecessor: fixtureParts[2].request}); s.End() != expected {
+			t.Errorf("%v: end = %+v, expected %+v", paths, s.End(), expected)
+		}
+		requireSuccess(t, appendPart(s, added), s.Sync(), s.Close())
+		s, err = openSpool(disk, 3)
+		requireSuccess(t, err)
+		actual, damage, err := readParts(s)
+		if expected := append(slices.Clip(fixtureParts), added); err != nil || damage != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%v: parts = %+v, %v, %v; expected %+v", paths, actual, damage, err, expected)
+		}
 	}
-	s, entries, firstFrame, err := spool.Open(newConfig(directory, 2))
+}
+
+func TestDamageToTheLastSyncOfVersion1IsNoTornEnd(t *testing.T) {
+	disk := copyFixtures(t, legacyFixtures)
+	disk.FlipBit("/spool/"+firstSegment, int64(len(disk.Content("/spool/"+firstSegment))-1))
+	s, err := openSpool(disk, 2)
 	requireSuccess(t, err)
-	defer s.Close()
-	actual, err := readParts(s, entries)
-	expectedEnd := spool.Position{Next: record.RequestID{Writer: record.Digest{2}, Sequence: 1}, NextFrame: 4, Predecessor: fixtureParts[2].request}
-	if err != nil || !reflect.DeepEqual(actual, fixtureParts) || firstFrame != 0 || s.End() != expectedEnd {
-		t.Errorf("parts = %+v, %v from frame %d to %+v; expected %+v from 0 to %+v", actual, err, firstFrame, s.End(), fixtureParts, expectedEnd)
+	actual, damage, err := readParts(s)
+	if err != nil || !reflect.DeepEqual(actual, fixtureParts[:2]) || !slices.Equal(damage, []spool.DamageError{{1, 4}}) {
+		t.Errorf("parts = %+v, %v, %v; expected the first frame, and damage to frames 1 to 3", actual, damage, err)
 	}
 }
 
@@ -104,20 +163,20 @@ func TestPowerLossKeepsAPrefixOfWholeFrames(t *testing.T) {
 		var written []storedPart
 		syncedCount := 0
 		for writer := range byte(4) {
-			s, entries, _, err := spool.Open(newConfig(spooltest.Directory{FileSystem: disk, Path: "/spool"}, writer+1))
+			s, err := openSpool(disk, writer+1)
 			if err != nil {
 				t.Fatalf("seed=%d: %v", seed, err)
 			}
-			actual, err := readParts(s, entries)
+			actual, damage, err := readParts(s)
 			count := len(actual)
-			if err != nil || count < syncedCount || count > len(written) || count > 0 && (!reflect.DeepEqual(actual, written[:count]) || actual[count-1].layout.Continues) {
+			if err != nil || damage != nil || count < syncedCount || count > len(written) || count > 0 && (!reflect.DeepEqual(actual, written[:count]) || actual[count-1].layout.Continues) {
 				t.Fatalf("seed=%d: %d parts, %v; expected whole frames with %d to %d of the written parts", seed, count, err, syncedCount, len(written))
 			}
 			written, syncedCount = actual, count
 			wholeCount := count
 			for sequence := range random.Uint64N(12) {
 				payload := bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(2000))
-				part := storedPart{record.RequestID{Writer: record.Digest{writer + 1}, Sequence: sequence + 1}, record.Part{Continues: random.IntN(3) == 0}, string(payload)}
+				part := storedPart{record.RequestID{Writer: record.Digest{writer + 1}, Sequence: sequence + 1}, record.Part{Continues: random.IntN(3) == 0, StartsFrame: wholeCount == len(written)}, string(payload)}
 				requireSuccess(t, appendPart(s, part))
 				written = append(written, part)
 				if !part.layout.Continues {
@@ -139,7 +198,7 @@ func TestPowerLossKeepsAPrefixOfWholeFrames(t *testing.T) {
 func TestRecoveredFramesAreDurableAfterAFailedSync(t *testing.T) {
 	disk := memoryfilesystem.New()
 	directory := spooltest.Directory{FileSystem: disk, Path: "/spool"}
-	s, _, _, err := spool.Open(newConfig(directory, 1))
+	s, err := spool.Open(newConfig(directory, 1))
 	requireSuccess(t, err, appendPart(s, fixtureParts[0]), appendPart(s, fixtureParts[1]))
 	disk.Hook = func(memoryfilesystem.Operation, string) error { return syscall.EIO }
 	if err := s.Sync(); !errors.Is(err, syscall.EIO) {
@@ -148,26 +207,33 @@ func TestRecoveredFramesAreDurableAfterAFailedSync(t *testing.T) {
 	disk.Hook = nil
 	disk.Restart()
 	for writer := range byte(2) {
-		if _, entries, _, err := spool.Open(newConfig(directory, writer+2)); err != nil || len(entries) != 2 {
-			t.Fatalf("start %d has %d parts, %v; expected 2", writer, len(entries), err)
+		s, err := spool.Open(newConfig(directory, writer+2))
+		requireSuccess(t, err)
+		if parts, damage, err := readParts(s); err != nil || len(parts) != 2 {
+			t.Fatalf("start %d has %d parts, %v, %v; expected 2", writer, len(parts), damage, err)
 		}
 		disk.Crash(nil)
 	}
 }
 
 func FuzzOpen(f *testing.F) {
-	fixture, err := os.ReadFile(fixturePath)
+	marks, err := os.ReadFile(marksFixturePath)
 	requireSuccess(f, err)
-	f.Add(fixture)
-	f.Fuzz(func(t *testing.T, segment []byte) {
+	for _, path := range []string{legacyFixturePath, fixturePath} {
+		fixture, err := os.ReadFile(path)
+		requireSuccess(f, err)
+		f.Add(fixture, marks)
+		f.Add(fixture, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, segment, marks []byte) {
 		disk := memoryfilesystem.New()
-		requireSuccess(t, disk.MakeDirectory("/spool"), filesystem.WriteFileAtomically(disk, "/spool/"+firstSegment, segment))
-		s, entries, _, err := spool.Open(newConfig(spooltest.Directory{FileSystem: disk, Path: "/spool"}, 9))
+		requireSuccess(t, disk.MakeDirectory("/spool"), filesystem.WriteFileAtomically(disk, "/spool/"+firstSegment, segment), filesystem.WriteFileAtomically(disk, "/spool/marks", marks))
+		s, err := openSpool(disk, 9)
 		if errors.Is(err, spool.ErrCorrupt) || errors.Is(err, spool.ErrForeign) {
 			return
 		}
 		requireSuccess(t, err)
-		_, err = readParts(s, entries)
+		_, _, err = readParts(s)
 		requireSuccess(t, err)
 	})
 }

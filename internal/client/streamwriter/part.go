@@ -13,7 +13,7 @@ import (
 const (
 	// maxPackedPartBytes bounds a part of several frames. A part of that size costs what its bytes cost.
 	maxPackedPartBytes = 1 << 20
-	// minWindowParts of the largest size fit into a window.
+	// minWindowParts of the largest size fit into a window, so that a piece of a frame has at least record.MinPieceBytes.
 	minWindowParts = 8
 	// minPackedFrames of the largest size fit into a part of several frames.
 	minPackedFrames = 4
@@ -21,7 +21,7 @@ const (
 	// A part takes partOverheadBytes of the window, and checksumBytes for each frame, until it is acknowledged.
 	partOverheadBytes = 256
 	checksumBytes     = 8
-	// minSpoolBytes is what a part takes of a spool's limit at least, which bounds the memory for a backlog.
+	// minSpoolBytes is what a part takes of a spool's limit at least, which bounds the headers that a start reads.
 	// The parts of a frame that has several are larger.
 	minSpoolBytes = 4096
 )
@@ -29,7 +29,7 @@ const (
 // part is one append of a stream.
 type part struct {
 	spool.Entry
-	// payload is nil while it is only in the spool, and after the receipt.
+	// payload is released once it is in the spool or has a receipt.
 	payload *buffer.Buffer
 	// hasChecksum is true once Checksum is set.
 	hasChecksum bool
@@ -113,6 +113,8 @@ func (p *packer) takePart() *part {
 	packed := &part{payload: p.storage}
 	if p.frameCount > 1 || p.usedBytes == 0 {
 		packed.Frames = p.runs
+	} else {
+		packed.StartsFrame = true
 	}
 	if p.usedBytes == 0 {
 		p.storage.Bytes[0] = 0

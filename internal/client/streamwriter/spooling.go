@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"syscall"
+	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filelock"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/spool"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -28,11 +28,13 @@ type SpoolConfig struct {
 	ClusterID string
 	// LimitBytes bounds the frames without an acknowledgment.
 	LimitBytes int64
+	// FullDiskTimeout fails the stream if the disk is full and no part has got a receipt for that long.
+	FullDiskTimeout time.Duration
 }
 
 // spooling is the state of a Writer with a spool. Writer.mutex guards it.
 type spooling struct {
-	// Only runSpool calls the methods of files, except Read.
+	// Only runSpool changes files, and closeSpool after it.
 	files *spool.Spool
 	// queue has the numbered parts that are not written yet.
 	queue []*part
@@ -41,27 +43,39 @@ type spooling struct {
 	usedBytes, openFrameBytes int64
 	// hasWarned is true from a wait for space until half of the spool is free.
 	hasWarned bool
-	isClosed  bool
+	// The frames below syncedCount may be sent, and those below storedCount have receipts.
+	syncedCount, storedCount uint64
+	// While isDiskFull, the first part of queue waits for space. progressTime is the start of that, or of the last receipt.
+	isDiskFull   bool
+	progressTime time.Time
+	// damagedFrames are given up. drainedCount is zero until every other frame below it has receipts.
+	damagedFrames rangeset.Set
+	drainedCount  uint64
+	// taskCount counts runSpool and runLoader until they end. hasFailed is true if files allows only Close.
+	taskCount int
+	hasFailed bool
 }
 
-func (w *Writer) openSpool() error {
+func (w *Writer) openSpool() (*spool.Reader, error) {
 	config := w.config.Spool
-	files, entries, firstFrame, err := spool.Open(spool.Config{
+	files, err := spool.Open(spool.Config{
 		Directory: config.Directory, ClusterID: config.ClusterID, Prefix: w.config.Prefix, Writer: w.config.Writer,
 		SegmentBytes: min(config.LimitBytes/minSegmentCount, maxSegmentBytes),
 	})
 	if err != nil {
-		return w.describeSpoolError(err)
+		return nil, w.describeSpoolError(err)
 	}
-	w.spooling = &spooling{files: files}
+	s := &spooling{files: files, syncedCount: files.End().NextFrame, taskCount: 2}
+	if s.usedBytes, err = s.measureBacklog(); err != nil {
+		return nil, w.describeSpoolError(cmp.Or(err, files.Close()))
+	}
+	reader := files.NewReader()
+	w.spooling = s
 	w.layout = selectLayout(int(min(int64(w.config.WindowBytes), config.LimitBytes)))
 	w.next = files.End()
-	w.acknowledgedCount = firstFrame
-	for _, entry := range entries {
-		w.ledger.parts = append(w.ledger.parts, &part{Entry: entry, hasChecksum: true, isResent: true})
-		w.spooling.usedBytes += measureSpoolBytes(entry.Length)
-	}
-	return nil
+	w.acknowledgedCount = reader.NextFrame()
+	w.collector.nextFrame = w.acknowledgedCount
+	return reader, nil
 }
 
 // describeSpoolError gives err, which may be nil, a code and the spool's path.
@@ -76,7 +90,7 @@ func (w *Writer) describeSpoolError(err error) error {
 		return protocol.Errorf(protocol.DataLost, "spool %q: %v; to give up its frames, move it away", path, err)
 	case errors.Is(err, spool.ErrForeign):
 		code = protocol.InvalidArgument
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case spool.IsFull(err):
 		code = protocol.NoSpace
 	}
 	return fmt.Errorf("%w: %w", protocol.Errorf(code, "spool %q", w.config.Spool.Path), err)
@@ -100,7 +114,7 @@ func (w *Writer) reserveSpoolSpace(sizeBytes int) error {
 	requiredBytes := measureSpoolBytes(uint64(sizeBytes))
 	hasCapacity := func() bool { return s.usedBytes+requiredBytes <= config.LimitBytes }
 	s.hasWarned = s.hasWarned && s.usedBytes > config.LimitBytes/2
-	if !hasCapacity() && !s.hasWarned {
+	if !hasCapacity() && !s.hasWarned && !w.isDraining() {
 		s.hasWarned = true
 		w.runUnlocked(func() {
 			w.config.Warn(protocol.Errorf(protocol.NoSpace, "the spool %q has reached its limit of %d bytes, so frames wait for acknowledgments", config.Path, config.LimitBytes))
@@ -117,7 +131,7 @@ func (w *Writer) releaseSpoolSpace(p *part) {
 	if s == nil {
 		return
 	}
-	s.openFrameBytes += measureSpoolBytes(p.Length)
+	s.openFrameBytes += s.measureEntry(&p.Entry)
 	if !p.Continues {
 		s.usedBytes -= s.openFrameBytes
 		s.openFrameBytes = 0
@@ -125,82 +139,120 @@ func (w *Writer) releaseSpoolSpace(p *part) {
 	}
 }
 
-// loadPayload reads the payload of p from the spool, if there is one.
-func (w *Writer) loadPayload(p *part) error {
-	if w.spooling == nil {
-		return nil
+// recordStoredFrames precedes the acknowledgment of complete. The caller holds w.mutex.
+func (w *Writer) recordStoredFrames(complete *part) {
+	s := w.spooling
+	if s == nil || complete.Frame+complete.CountFrames() <= max(s.storedCount, s.files.StoredCount()) {
+		return
 	}
-	p.payload = buffer.Get(int(p.Length))
-	return w.describeSpoolError(w.spooling.files.Read(&p.Entry, p.payload.Bytes))
+	last := complete
+	if w.ledger.receiptCount > 0 {
+		last = w.ledger.parts[w.ledger.receiptCount-1]
+	}
+	storedCount := last.Frame + last.CountFrames()
+	s.storedCount = storedCount
+	w.runUnlocked(func() { s.files.RecordStored(storedCount) })
 }
 
-// runSpool writes and syncs the queued parts, and deletes the acknowledged ones. A part enters the
-// ledger once its whole frame is synced. When the stream ends, the queued frames are kept for the next writer.
+// runSpool writes and syncs the queued parts, and deletes the acknowledged ones. When the stream ends, the queued
+// frames are kept for the next writer. On a full disk, it waits while acknowledgments can free space.
 func (w *Writer) runSpool() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	s := w.spooling
-	// written has the parts of a frame whose last part is not written yet.
-	var written []*part
-	var err error
-	for isFinal := false; !isFinal && err == nil; {
-		if len(s.queue) == 0 && !w.packer.isOpen() && w.err == nil {
+	var trimmedCount uint64
+	var fullError error
+	for isFinal := false; !isFinal; {
+		if s.isDiskFull {
+			w.waitForDiskSpace(trimmedCount, fullError)
+		} else if len(s.queue) == 0 && !w.packer.isOpen() && w.err == nil {
 			w.waitForEvent(w.spoolSignal)
 		}
 		isFinal = w.err != nil
 		w.closePacker()
-		queue, acknowledgedCount := s.queue, w.acknowledgedCount
-		s.queue = nil
-		written = append(written, queue...)
-		wholeCount := countWholeFrameParts(written, len(queue))
-		w.runUnlocked(func() { err = w.writeParts(queue, wholeCount > 0, acknowledgedCount) })
-		if err == nil && isFinal {
-			w.runUnlocked(func() { err = s.files.Trim(acknowledgedCount, true) })
+		queue, wasDiskFull := s.queue, s.isDiskFull
+		s.queue, trimmedCount = nil, w.acknowledgedCount
+		var err error
+		w.runUnlocked(func() { queue, fullError, err = w.writeParts(queue, trimmedCount, wasDiskFull) })
+		if err != nil {
+			s.hasFailed = true
+			w.failSpool(err)
+			break
 		}
-		if err == nil {
-			w.ledger.parts = append(w.ledger.parts, written[:wholeCount]...)
-			written = written[wholeCount:]
-			w.sendParts()
+		s.queue = append(queue, s.queue...)
+		s.syncedCount = s.files.End().NextFrame
+		s.isDiskFull = len(queue) > 0
+		if s.isDiskFull && !wasDiskFull {
+			s.progressTime = w.config.Runtime.Now()
 		}
+		if s.isDiskFull && wasDiskFull && trimmedCount == s.syncedCount {
+			w.failSpool(fullError)
+		}
+		w.loaderSignal.Notify()
 	}
-	w.runUnlocked(func() { err = cmp.Or(err, s.files.Close()) })
-	if err != nil && errors.Is(w.err, ErrClosed) {
+	s.taskCount--
+	w.receiptSignal.Notify()
+}
+
+// waitForDiskSpace returns once another Trim than that of trimmedCount may free space, or the stream has ended.
+func (w *Writer) waitForDiskSpace(trimmedCount uint64, fullError error) {
+	s := w.spooling
+	for w.err == nil && w.acknowledgedCount == trimmedCount && trimmedCount < s.syncedCount {
+		remaining := w.config.Spool.FullDiskTimeout - w.config.Runtime.Now().Sub(s.progressTime).Abs()
+		if remaining <= 0 {
+			w.failSpool(fullError)
+			return
+		}
+		w.waitForEventUntil(w.spoolSignal, remaining)
+	}
+}
+
+// failSpool ends the stream with err, which also replaces the success of Close.
+func (w *Writer) failSpool(err error) {
+	if errors.Is(w.err, ErrClosed) {
 		w.err = nil
 	}
-	s.isClosed = true
 	w.fail(w.describeSpoolError(err))
 }
 
-// countWholeFrameParts returns the number of parts up to the last that ends a frame. Only the last newCount can.
-func countWholeFrameParts(parts []*part, newCount int) int {
-	for count := len(parts); count > len(parts)-newCount; count-- {
-		if !parts[count-1].Continues {
-			return count
+// closeSpool follows the last acknowledgment and the spool's tasks. The caller holds w.mutex.
+func (w *Writer) closeSpool() {
+	s := w.spooling
+	trimmedCount := max(w.acknowledgedCount, s.drainedCount)
+	var err error
+	w.runUnlocked(func() {
+		if s.drainedCount > 0 {
+			s.files.RecordStored(s.drainedCount)
 		}
+		if !s.hasFailed {
+			err = s.files.Trim(trimmedCount, true, true)
+		}
+		err = cmp.Or(err, s.files.Close())
+	})
+	if err != nil {
+		w.failSpool(err)
 	}
-	return 0
 }
 
-// writeParts moves parts from memory to the spool, after it has deleted the frames below acknowledgedCount.
-func (w *Writer) writeParts(parts []*part, needsSync bool, acknowledgedCount uint64) error {
+// writeParts moves parts from memory to the spool and syncs them, after it has deleted the frames below
+// acknowledgedCount. It returns the parts for which the disk has no space, and that error.
+func (w *Writer) writeParts(parts []*part, acknowledgedCount uint64, wasDiskFull bool) (remaining []*part, fullError, err error) {
 	files := w.spooling.files
-	if err := files.Trim(acknowledgedCount, false); err != nil {
-		return err
-	}
-	for _, p := range parts {
+	err = files.Trim(acknowledgedCount, wasDiskFull, false)
+	for ; err == nil && len(parts) > 0; parts = parts[1:] {
+		p := parts[0]
 		p.completeChecksum()
-		if err := files.Append(&p.Entry, p.payload.Bytes); err != nil {
-			return err
+		if err = files.Append(&p.Entry, p.payload.Bytes); err != nil {
+			break
 		}
 		p.payload.Release()
-		p.payload = nil
 		w.mutex.Lock()
 		w.inputBytes -= int(p.Length)
 		w.mutex.Unlock()
 		w.callerSignal.Notify()
 	}
-	if needsSync {
-		return files.Sync()
+	if err != nil && !spool.IsFull(err) {
+		return nil, nil, err
 	}
-	return nil
+	return parts, err, files.Sync()
 }

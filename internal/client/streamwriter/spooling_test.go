@@ -1,9 +1,12 @@
 package streamwriter
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,11 +23,12 @@ import (
 const (
 	spoolPath      = "/spool"
 	testSpoolBytes = 256 << 10
+	marksBytes     = 112
 )
 
 func (c *fakeCluster) newSpoolConfig(disk *memoryfilesystem.FileSystem) Config {
 	config := c.newConfig()
-	config.Spool = &SpoolConfig{Directory: spooltest.Directory{FileSystem: disk, Path: spoolPath}, Path: spoolPath, ClusterID: "cluster", LimitBytes: testSpoolBytes}
+	config.Spool = &SpoolConfig{Directory: spooltest.Directory{FileSystem: disk, Path: spoolPath}, Path: spoolPath, ClusterID: "cluster", LimitBytes: testSpoolBytes, FullDiskTimeout: time.Minute}
 	return config
 }
 
@@ -87,8 +91,8 @@ func TestEveryFrameIsStoredOnceAfterACrashAtEachStep(t *testing.T) {
 					c.runUntilStep(disk, frames, [...]int{1 + random.IntN(40), 1 + random.IntN(200), 1 << 30}[restart], false)
 				}
 				c.expectFrames(frames)
-				if files := disk.ListFiles(spoolPath); len(c.acknowledged) != len(frames) || len(files) != 1 || disk.UsedBytes(spoolPath) > 100 {
-					t.Errorf("%d frames are acknowledged and the spool has %q, expected all and one empty segment", len(c.acknowledged), files)
+				if files := disk.ListFiles(spoolPath); len(c.acknowledged) != len(frames) || len(files) != 2 || disk.UsedBytes(spoolPath) > 100+marksBytes {
+					t.Errorf("%d frames are acknowledged and the spool has %q, expected all, the marks and one empty segment", len(c.acknowledged), files)
 				}
 			})
 		}
@@ -186,32 +190,139 @@ func TestFullDiskFailsTheStreamAndKeepsItsFrames(t *testing.T) {
 	})
 }
 
-// TestDamagedSpoolIsReported flips each byte that a later sync covers.
-func TestDamagedSpoolIsReported(t *testing.T) {
+// TestFullDiskDrainsWhileFramesArrive restarts a writer with its producer on a disk that an outage has filled.
+func TestFullDiskDrainsWhileFramesArrive(t *testing.T) {
+	for _, capacityBytes := range []uint64{9000, 20_000, 100_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c, disk := newFakeCluster(t), memoryfilesystem.New()
+			var frames [][]byte
+			for number := range 100 {
+				frames = append(frames, bytes.Repeat([]byte{byte(number)}, 3000))
+			}
+			disk.SetCapacity(spoolPath, capacityBytes)
+			c.beforeStore = waitForOutage
+			w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+			if err := errors.Join(writeFrames(w, frames), w.Close()); !errors.Is(err, protocol.NoSpace) {
+				t.Fatalf("error during the outage = %v, expected no space", err)
+			}
+			c.beforeStore = delayRandomly
+			w = c.openWriter(t.Context(), c.newSpoolConfig(disk))
+			requireSuccess(t, writeFrames(w, frames[w.NextFrame():]), w.Close())
+			c.expectFrames(frames)
+		})
+	}
+}
+
+func TestBacklogOfASpoolStaysWithinTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, disk := newFakeCluster(t), memoryfilesystem.New()
-		last := []byte("the last frame, whose damage looks like a torn write")
-		c.fillSpool(disk, [][]byte{[]byte("first"), []byte("second")})
-		c.fillSpool(disk, [][]byte{[]byte("third"), last})
-		intact := disk.Snapshot(spoolPath)
-		for index, path := range disk.ListFiles(spoolPath) {
-			content := string(disk.Content(path))
-			if index == 1 {
-				content = content[:strings.LastIndex(content, "CSPT")]
+		c.beforeStore = waitForOutage
+		const frameCount = 500
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			config := c.newSpoolConfig(disk)
+			config.Spool.LimitBytes = 1 << 30
+			w := c.openWriter(ctx, config)
+			for range frameCount - w.NextFrame() {
+				requireSuccess(t, w.WriteFrame([]byte{1}))
+				synctest.Wait()
 			}
-			for offset := range int64(len(content)) {
-				disk.Restore(spoolPath, intact)
-				disk.FlipBit(path, offset)
-				c := newFakeCluster(t)
-				c.writerCount = 2
-				w, err := Open(t.Context(), c.newSpoolConfig(disk))
-				if err == nil {
-					err = w.Close()
-				}
-				if !errors.Is(err, protocol.DataLost) {
-					t.Fatalf("error after damage at offset %d of %s = %v, expected data lost", offset, path, err)
-				}
+			synctest.Wait()
+			if actual, limit := len(w.ledger.parts), MinWindowBytes/partOverheadBytes; actual == 0 || actual > limit {
+				t.Errorf("%d parts are in memory, expected 1 to %d", actual, limit)
 			}
+			cancel()
+			<-w.Done()
 		}
+	})
+}
+
+// damageSpool calls check after a flip in each byte but the zeros of large frames, and after truncations and the deletion of each file.
+func damageSpool(disk *memoryfilesystem.FileSystem, check func(description string, isFlip bool)) {
+	intact := disk.Snapshot(spoolPath)
+	for _, path := range disk.ListFiles(spoolPath) {
+		content := disk.Content(path)
+		for offset := range content {
+			if offset%1000 != 0 && bytes.HasPrefix(content[offset:], make([]byte, 100)) {
+				continue
+			}
+			disk.FlipBit(path, int64(offset))
+			check(fmt.Sprintf("flip at offset %d of %s", offset, path), true)
+			disk.Restore(spoolPath, intact)
+			if offset%7 != 0 {
+				continue
+			}
+			disk.Truncate(path, int64(offset))
+			check(fmt.Sprintf("truncation at offset %d of %s", offset, path), false)
+			disk.Restore(spoolPath, intact)
+		}
+		disk.Delete(path)
+		check("deletion of "+path, false)
+		disk.Restore(spoolPath, intact)
+	}
+}
+
+// The frame of zeros has two parts.
+var damagedFrames = [][]byte{[]byte("first"), make([]byte, 9000), []byte("third"), []byte("fourth"), []byte("last")}
+
+// TestDamageToAStoredFrameIsHarmless has frames that are acknowledged, but not deleted yet.
+func TestDamageToAStoredFrameIsHarmless(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stored, disk := newFakeCluster(t), memoryfilesystem.New()
+		w := stored.openWriter(t.Context(), stored.newSpoolConfig(disk))
+		for _, frame := range damagedFrames {
+			requireSuccess(t, w.WriteFrame(frame), w.Flush())
+		}
+		killed := disk.Snapshot(spoolPath)
+		requireSuccess(t, w.Close())
+		disk.Restore(spoolPath, killed)
+		damageSpool(disk, func(description string, _ bool) {
+			c := newFakeCluster(t)
+			c.content, c.records = slices.Clone(stored.content), slices.Clone(stored.records)
+			c.writerCount, c.hasDamagedSpool = 1, true
+			w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+			nextFrame := w.NextFrame()
+			if err := errors.Join(w.WriteFrame([]byte("new")), w.Close()); err != nil || nextFrame != uint64(len(damagedFrames)) {
+				t.Fatalf("%s: next frame = %d, error = %v; expected %d and none", description, nextFrame, err, len(damagedFrames))
+			}
+			c.expectFrames(append(slices.Clip(damagedFrames), []byte("new")))
+		})
+	})
+}
+
+// TestSpoolGivesUpOnlyDamagedFrames requires that each frame is either read, or named by the error of the first run.
+func TestSpoolGivesUpOnlyDamagedFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outage, disk := newFakeCluster(t), memoryfilesystem.New()
+		outage.fillSpool(disk, damagedFrames[:3])
+		outage.fillSpool(disk, damagedFrames[3:])
+		damageSpool(disk, func(description string, isFlip bool) {
+			c := newFakeCluster(t)
+			c.writerCount, c.hasDamagedSpool = 2, true
+			w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
+			var first, last int
+			expected := slices.Clone(damagedFrames)
+			if err := w.Close(); err != nil {
+				_, frames, _ := strings.Cut(err.Error(), "frames ")
+				if _, scanError := fmt.Sscanf(frames, "%d to %d are", &first, &last); scanError != nil || !errors.Is(err, protocol.DataLost) || isFlip && first != last {
+					t.Fatalf("%s: error = %v, expected data lost with the damaged frames", description, err)
+				}
+				expected = slices.Delete(expected, first, last+1)
+				if len(c.acknowledged) != first || len(c.warnings) == 0 {
+					t.Fatalf("%s: %d frames are acknowledged with the warnings %v, expected %d and a warning", description, len(c.acknowledged), c.warnings, first)
+				}
+			}
+			if actual := c.readIntactFrames(); !slices.EqualFunc(actual, expected, bytes.Equal) {
+				t.Fatalf("%s: frames = %.8q, expected %.8q", description, actual, expected)
+			}
+			w = c.openWriter(t.Context(), c.newSpoolConfig(disk))
+			nextFrame := w.NextFrame()
+			if err := errors.Join(w.WriteFrame([]byte("new")), w.Close()); err != nil || nextFrame != uint64(len(damagedFrames)) {
+				t.Fatalf("%s: next frame of the second run = %d, error = %v; expected %d and none", description, nextFrame, err, len(damagedFrames))
+			}
+			if actual := c.readIntactFrames(); !slices.EqualFunc(actual, append(expected, []byte("new")), bytes.Equal) {
+				t.Fatalf("%s: frames after the second run = %.8q, expected %.8q", description, actual, expected)
+			}
+		})
 	})
 }

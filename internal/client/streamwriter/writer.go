@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -46,7 +47,7 @@ type Config struct {
 	Send func(ctx context.Context, write record.Record, payload *buffer.Buffer, isResent bool) (protocol.Receipt, error)
 	// Acknowledge gets the next frames, which are valid until it returns. An error fails the stream.
 	Acknowledge func([]Acknowledgment) error
-	// Warn is told when a write starts to wait for a full spool. It must not block.
+	// Warn is told when a write starts to wait for a full spool, and of damaged frames. It must not block.
 	Warn func(error)
 	// DescribeStop returns the stream's error after its context has ended with cause.
 	DescribeStop func(cause error) error
@@ -60,14 +61,16 @@ type Writer struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
-	// The caller, runAcknowledgments and runSpool each wait for one of these.
-	callerSignal, receiptSignal, spoolSignal platform.Signal
+	// The caller, runAcknowledgments, runSpool and runLoader each wait for one of these.
+	callerSignal, receiptSignal, spoolSignal, loaderSignal platform.Signal
 
 	mutex sync.Mutex
 	// next follows the last numbered part. Its NextFrame also counts the frames in packer.
 	next   spool.Position
 	packer packer
 	ledger ledger
+	// collector belongs to runAcknowledgments, except while sendBytes is zero.
+	collector frameCollector
 	// inputBytes counts the buffers of parts that are not in the ledger yet, and sendBytes the memory of those that are.
 	inputBytes, sendBytes int
 	inFlightCount         int
@@ -84,22 +87,22 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	runtime := config.Runtime
 	w := &Writer{
 		config: config, layout: selectLayout(config.WindowBytes), done: make(chan struct{}),
-		callerSignal: runtime.NewSignal(), receiptSignal: runtime.NewSignal(), spoolSignal: runtime.NewSignal(),
+		callerSignal: runtime.NewSignal(), receiptSignal: runtime.NewSignal(), spoolSignal: runtime.NewSignal(), loaderSignal: runtime.NewSignal(),
 		next: spool.Position{Next: record.RequestID{Writer: config.Writer, Sequence: 1}},
 	}
+	var reader *spool.Reader
 	if config.Spool != nil {
-		if err := w.openSpool(); err != nil {
+		var err error
+		if reader, err = w.openSpool(); err != nil {
 			return nil, err
 		}
 	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	if w.spooling != nil {
 		runtime.Go(w.runSpool)
+		runtime.Go(func() { w.runLoader(reader) })
 	}
 	runtime.Go(w.runAcknowledgments)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.sendParts()
 	return w, nil
 }
 
@@ -179,6 +182,7 @@ func (w *Writer) writeLargeFrame(lengthBytes int64, fill func(piece *part) error
 			piece.payload.Release()
 			return w.finish(err)
 		}
+		piece.StartsFrame = remainingBytes == lengthBytes
 		remainingBytes -= int64(pieceBytes)
 		piece.Continues = remainingBytes > 0
 		w.mutex.Lock()
@@ -240,7 +244,6 @@ func (w *Writer) Err() error {
 func (w *Writer) runAcknowledgments() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	collector := frameCollector{nextFrame: w.acknowledgedCount}
 	// The frames that were complete before a failure are acknowledged before the caller learns of it.
 	for w.err == nil || w.ledger.receiptCount > 0 {
 		complete := w.ledger.takeComplete()
@@ -248,41 +251,50 @@ func (w *Writer) runAcknowledgments() {
 			w.waitForEvent(w.receiptSignal)
 			continue
 		}
-		var err error
-		if frames := collector.collect(complete); len(frames) > 0 {
-			w.runUnlocked(func() { err = w.config.Acknowledge(frames) })
-		}
-		if err != nil {
+		if err := w.acknowledgePart(complete); err != nil {
 			w.fail(err)
 			break
 		}
-		w.acknowledgedCount = collector.nextFrame
 		w.sendBytes -= complete.measureOverhead()
-		w.releaseSpoolSpace(complete)
-		w.sendParts()
 		w.callerSignal.Notify()
+		w.loaderSignal.Notify()
 	}
-	for w.inFlightCount > 0 || w.spooling != nil && !w.spooling.isClosed {
+	for w.inFlightCount > 0 || w.spooling != nil && w.spooling.taskCount > 0 {
 		w.runUnlocked(func() { w.receiptSignal.Wait(context.Background(), platform.NoTimeout) })
+	}
+	if w.spooling != nil {
+		w.closeSpool()
 	}
 	w.isFinished = true
 	close(w.done)
 	w.callerSignal.Notify()
 }
 
-// sendPart runs as a task of its own. It reads the payload from the spool if there is one.
-func (w *Writer) sendPart(p *part) {
-	var receipt protocol.Receipt
-	err := w.loadPayload(p)
-	if err == nil {
-		p.completeChecksum()
-		p.computeFrameChecksums()
-		write := record.Record{
-			Kind: record.KindAppend, Name: w.config.Prefix, Length: p.Length, Checksum: p.Checksum, Request: p.Request,
-			Acknowledged: p.ReceiptCount, Attributes: p.Append(nil, p.Request.Sequence),
-		}
-		receipt, err = w.config.Send(w.ctx, write, p.payload, p.isResent)
+// acknowledgePart passes on the frames that end in complete. The caller holds w.mutex.
+func (w *Writer) acknowledgePart(complete *part) (err error) {
+	if w.isDraining() {
+		return nil
 	}
+	if frames := w.collector.collect(complete); len(frames) > 0 {
+		w.recordStoredFrames(complete)
+		w.runUnlocked(func() { err = w.config.Acknowledge(frames) })
+	}
+	if err == nil {
+		w.acknowledgedCount = w.collector.nextFrame
+		w.releaseSpoolSpace(complete)
+	}
+	return err
+}
+
+// sendPart runs as a task of its own.
+func (w *Writer) sendPart(p *part) {
+	p.completeChecksum()
+	p.computeFrameChecksums()
+	write := record.Record{
+		Kind: record.KindAppend, Name: w.config.Prefix, Length: p.Length, Checksum: p.Checksum, Request: p.Request,
+		Acknowledged: p.ReceiptCount, Attributes: p.Append(nil, p.Request.Sequence),
+	}
+	receipt, err := w.config.Send(w.ctx, write, p.payload, p.isResent)
 	p.payload.Release()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -295,10 +307,14 @@ func (w *Writer) sendPart(p *part) {
 	if w.err == nil {
 		w.ledger.recordReceipt(p, receipt)
 	}
+	if w.spooling != nil && w.spooling.isDiskFull {
+		w.spooling.progressTime = w.config.Runtime.Now()
+	}
 	if w.isEager() {
 		w.closePacker()
 	}
 	w.sendParts()
+	w.loaderSignal.Notify()
 	w.receiptSignal.Notify()
 	w.callerSignal.Notify()
 }
@@ -314,7 +330,11 @@ func (w *Writer) runUnlocked(task func()) {
 
 // waitForEvent waits for signal, and fails the stream if its context ends.
 func (w *Writer) waitForEvent(signal platform.Signal) {
-	w.runUnlocked(func() { signal.Wait(w.ctx, platform.NoTimeout) })
+	w.waitForEventUntil(signal, platform.NoTimeout)
+}
+
+func (w *Writer) waitForEventUntil(signal platform.Signal, timeout time.Duration) {
+	w.runUnlocked(func() { signal.Wait(w.ctx, timeout) })
 	if cause := w.ctx.Err(); cause != nil {
 		w.fail(w.config.DescribeStop(cause))
 	}
@@ -322,7 +342,7 @@ func (w *Writer) waitForEvent(signal platform.Signal) {
 
 // waitUntil blocks the caller until condition holds. It returns a failure only once nothing more is acknowledged.
 func (w *Writer) waitUntil(condition func() bool) error {
-	for w.err != nil || !condition() {
+	for w.err != nil || w.isDraining() || !condition() {
 		if w.isFinished {
 			return w.err
 		}
@@ -337,6 +357,7 @@ func (w *Writer) fail(err error) {
 	w.cancel()
 	w.receiptSignal.Notify()
 	w.spoolSignal.Notify()
+	w.loaderSignal.Notify()
 }
 
 // isEager reports whether a small frame should be sent without waiting for others. With a spool, it waits for the next sync.
@@ -390,17 +411,9 @@ func (w *Writer) submitPart(p *part) {
 	w.sendParts()
 }
 
-// sendParts starts the next parts of the ledger that have room.
+// sendParts starts the next parts of the ledger.
 func (w *Writer) sendParts() {
 	for p := w.ledger.peekUnsent(); p != nil && w.err == nil && w.inFlightCount < maxPartsInFlight; p = w.ledger.peekUnsent() {
-		if w.spooling != nil {
-			sizeBytes := int(p.Length) + p.measureOverhead()
-			// The spool of an earlier writer may have a part that exceeds this window.
-			if w.sendBytes > 0 && w.sendBytes+sizeBytes > w.config.WindowBytes/2 {
-				return
-			}
-			w.sendBytes += sizeBytes
-		}
 		w.ledger.markSent()
 		w.inFlightCount++
 		w.config.Runtime.Go(func() { w.sendPart(p) })

@@ -38,8 +38,14 @@ func (s bubbleSignal) Notify() {
 	}
 }
 
-func (s bubbleSignal) Wait(ctx context.Context, _ time.Duration) bool {
+func (s bubbleSignal) Wait(ctx context.Context, timeout time.Duration) bool {
+	var expiry <-chan time.Time
+	if timeout != platform.NoTimeout {
+		expiry = time.After(timeout)
+	}
 	select {
+	case <-expiry:
+		return false
 	case <-s:
 		return true
 	case <-ctx.Done():
@@ -60,6 +66,8 @@ type fakeCluster struct {
 	acknowledged map[uint64][]byte
 	writerCount  byte
 	warnings     []error
+	// hasDamagedSpool lets a writer skip parts and acknowledgments.
+	hasDamagedSpool bool
 }
 
 func newFakeCluster(t *testing.T) *fakeCluster {
@@ -94,7 +102,7 @@ func (c *fakeCluster) checkStatedReceipts(write *record.Record) {
 	}
 	for _, last := range []record.RequestID{{Writer: write.Request.Writer, Sequence: layout.ReceiptCount}, layout.Predecessor} {
 		for id := last; id.Sequence > 0; id.Sequence-- {
-			if !c.hasReceipt[id] {
+			if !c.hasReceipt[id] && !c.hasDamagedSpool {
 				c.t.Errorf("part %v states a receipt of part %v, which has none", write.Request, id)
 				return
 			}
@@ -110,7 +118,7 @@ func (c *fakeCluster) newConfig() Config {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for _, frame := range frames {
-			if next != nil && frame.Frame != *next {
+			if next != nil && frame.Frame != *next && !c.hasDamagedSpool {
 				c.t.Errorf("acknowledged frame = %d, expected %d", frame.Frame, *next)
 			}
 			next = new(frame.Frame + 1)
@@ -141,13 +149,30 @@ func (c *fakeCluster) openWriter(ctx context.Context, config Config) *Writer {
 }
 
 // readFrames returns what a reader would.
-func (c *fakeCluster) readFrames() (frames [][]byte) {
+func (c *fakeCluster) readFrames() [][]byte { return c.takeFrames(c.newAssembler()) }
+
+// readIntactFrames returns what a reader that accepts a loss would.
+func (c *fakeCluster) readIntactFrames() [][]byte {
+	a := c.newAssembler()
+	a.SkipsLostParts = true
+	frames := c.takeFrames(a)
+	for isSuspected := true; isSuspected; frames = append(frames, c.takeFrames(a)...) {
+		isSuspected, _ = a.EndScan()
+	}
+	return frames
+}
+
+func (c *fakeCluster) newAssembler() *assembly.Assembler {
 	a := assembly.NewAssembler(assembly.Progress{})
 	for _, r := range c.records {
 		if err := a.Add(r); err != nil {
 			c.t.Fatal(err)
 		}
 	}
+	return a
+}
+
+func (c *fakeCluster) takeFrames(a *assembly.Assembler) (frames [][]byte) {
 	for group, _ := a.TakeGroup(); group != nil; group, _ = a.TakeGroup() {
 		var data []byte
 		for _, part := range group.Parts {

@@ -5,7 +5,8 @@ package record
 //
 //	flags (1)    bit 0 the writer's sequence is dense, always set; bit 1 the frame continues in the next
 //	             part; bit 2 has predecessor. Another bit belongs to a later version, and is an error
-//	varint       the part's sequence minus the writer's count of parts with contiguous receipts
+//	varint       the part's sequence minus the writer's count of parts with contiguous receipts. If the part
+//	             starts a frame, it may be padded with a last byte of zero, which v0.6 accepts and ignores
 //	predecessor  writer (16), sequence (varint); optional
 //	frame runs   each: 2 * frame length + 1 and a count, or 2 * frame length for one frame (varints)
 
@@ -25,7 +26,12 @@ const (
 	MaxFrameRuns = 13
 	// MaxAttributeBytes bounds Record.Attributes.
 	MaxAttributeBytes = 128
+	// MinPieceBytes is the length of the shortest part that a writer of any release cuts from a frame.
+	MinPieceBytes = 4096
 )
+
+// varintContinuation is set in each byte of a varint but the last.
+const varintContinuation = 0x80
 
 // FrameRun describes consecutive frames of equal length.
 type FrameRun struct {
@@ -38,6 +44,9 @@ type Part struct {
 	ReceiptCount uint64
 	// Continues is true if the frame continues in the next part.
 	Continues bool
+	// StartsFrame is true if the writer states that no earlier part has a piece of this part's frame.
+	// It is unset with Frames, and in every part of v0.6.
+	StartsFrame bool
 	// Predecessor, only in part 1, is the last part of the writer whose spool this writer continues.
 	// All parts up to it had receipts.
 	Predecessor RequestID
@@ -53,6 +62,10 @@ func (r *Record) IsStreamPart() bool { return r.Kind == KindAppend && len(r.Attr
 func (p *Part) Append(data []byte, sequence uint64) []byte {
 	hasPredecessor := p.Predecessor != RequestID{}
 	data = codec.AppendVarint(codec.AppendFlags(data, true, p.Continues, hasPredecessor), sequence-p.ReceiptCount)
+	if p.StartsFrame {
+		data[len(data)-1] |= varintContinuation
+		data = append(data, 0)
+	}
 	if hasPredecessor {
 		data = codec.AppendVarint(append(data, p.Predecessor.Writer[:]...), p.Predecessor.Sequence)
 	}
@@ -73,6 +86,8 @@ func DecodePart(r *Record) (Part, error) {
 	decoder := codec.NewDecoder(r.Attributes)
 	decoder.ReadFlags(&isDense, &p.Continues, &hasPredecessor)
 	distance := decoder.ReadVarint()
+	// A distance is not zero, so only padding ends it with a zero.
+	p.StartsFrame = decoder.Err() == nil && r.Attributes[len(r.Attributes)-len(decoder.Remaining())-1] == 0
 	p.ReceiptCount = r.Request.Sequence - distance
 	if hasPredecessor {
 		copy(p.Predecessor.Writer[:], decoder.ReadBytes(uint64(len(p.Predecessor.Writer))))
@@ -114,6 +129,11 @@ func readFrameRuns(decoder *codec.Decoder, payloadBytes uint64) (runs []FrameRun
 		decoder.Fail(fmt.Errorf("the frames have %d bytes, and the payload has %d", frameBytes, payloadBytes))
 	}
 	return runs
+}
+
+// IsFrameStart reports whether p, which has payloadBytes, is proven to start a frame without a look at the previous part.
+func (p *Part) IsFrameStart(payloadBytes uint64) bool {
+	return p.StartsFrame || len(p.Frames) > 0 || payloadBytes < MinPieceBytes
 }
 
 // CountFrames returns the number of frames that end in p.

@@ -22,6 +22,8 @@ var partFixtures = []struct {
 	{"03ac02", 1000, MaxBlobBytes, Part{ReceiptCount: 700, Continues: true}},
 	{"0501" + "ab000000000000000000000000000000" + "09", 1, 5, Part{Predecessor: RequestID{Writer: Digest{0xab}, Sequence: 9}}},
 	{"0102" + "814003" + "0e", 2, 3*4096 + 7, Part{Frames: []FrameRun{{4096, 3}, {7, 1}}}},
+	{"018100", 1, 5, Part{StartsFrame: true}},
+	{"03ac8200", 1000, MaxBlobBytes, Part{ReceiptCount: 700, Continues: true, StartsFrame: true}},
 	{"0101" + "0102", 1, 1, Part{Frames: []FrameRun{{0, 2}}}},
 }
 

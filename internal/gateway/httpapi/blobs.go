@@ -46,7 +46,7 @@ func (h *handler) readBlobs(x *exchange) error {
 	x.Header.Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(x, blobStreamBufferBytes)
 	lines := blobLineWriter{output: output}
-	for blob, err := range h.BulkClient.Cat(x.Context, x.Name, options...) {
+	for blob, err := range h.BulkClient.Cat(x.Context, x.Name, append(options, client.ReportOmissions(lines.addOmission))...) {
 		if err != nil || x.Request.Method == http.MethodHead {
 			return frontend.ClassifyReadError(err)
 		}
@@ -54,6 +54,7 @@ func (h *handler) readBlobs(x *exchange) error {
 			return err
 		}
 	}
+	lines.writeOmissions()
 	return output.Flush()
 }
 
@@ -86,6 +87,18 @@ type blobLineWriter struct {
 	output *bufio.Writer
 	// encoder is nil between lines.
 	encoder io.WriteCloser
+	// omissions wait for the start of a line.
+	omissions []error
+}
+
+func (w *blobLineWriter) addOmission(omission error) { w.omissions = append(w.omissions, omission) }
+
+// writeOmissions leaves its error to the next write.
+func (w *blobLineWriter) writeOmissions() {
+	for _, omission := range w.omissions {
+		_ = json.NewEncoder(w.output).Encode(map[string]string{"omitted": protocol.AsError(omission).Message})
+	}
+	w.omissions = nil
 }
 
 // writeBlob ends the line unless the frame of blob continues.
@@ -93,6 +106,7 @@ func (w *blobLineWriter) writeBlob(blob client.Blob) error {
 	const lineEnd = `"}`
 	data := blob.Data
 	if w.encoder == nil {
+		w.writeOmissions()
 		blob.Data = []byte{}
 		line, err := json.Marshal(blob) // It ends with the empty string of Data.
 		if err != nil {

@@ -151,7 +151,7 @@ func (h *handler) followBlobs(x *exchange, options []client.CatOption) error {
 	}
 	var lines blobLineWriter
 	open := func(ctx context.Context) iter.Seq2[client.Blob, error] {
-		return h.BulkClient.Cat(ctx, x.Name, append(options, client.Follow(), client.ResumeFrom(&position))...)
+		return h.BulkClient.Cat(ctx, x.Name, append(options, client.Follow(), client.ResumeFrom(&position), client.ReportOmissions(lines.addOmission))...)
 	}
 	return serveFeed(x, &position, open, func(output *bufio.Writer, blob client.Blob) (writtenItem, error) {
 		lines.output = output

@@ -168,7 +168,7 @@ func (s *simulation) checkRestoredObjects(store *client.Client) error {
 func (s *simulation) checkRestoredStreams(store *client.Client) error {
 	readFrames := func(i *instrument, options ...client.CatOption) (*frameChecker, error) {
 		checker := &frameChecker{}
-		for blob, err := range store.Cat(context.Background(), i.prefix, options...) {
+		for blob, err := range store.Cat(context.Background(), i.prefix, append(options, checker.allowOmissions())...) {
 			if err == nil {
 				err = checker.checkFrame(i, blob)
 			}
@@ -187,6 +187,9 @@ func (s *simulation) checkRestoredStreams(store *client.Client) error {
 		checker, err := readFrames(i, client.AllowIncomplete())
 		if err != nil && !errors.Is(err, client.ErrDataLost) {
 			return fmt.Errorf("read what is left of the stream %s: %w", i.prefix, err)
+		}
+		if len(checker.firstOmitted) > 0 {
+			s.counters["restore: frames read beyond a lost part"]++
 		}
 		if s.mirror.waitedFrames != nil {
 			s.counters["restore: stream checked"]++

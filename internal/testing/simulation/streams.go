@@ -32,7 +32,9 @@ const (
 	streamWindowBytes = 64 << 10
 	streamSpoolBytes  = 128 << 10
 	streamSpoolPath   = "/spool"
-	frameIDBytes      = 8
+	// An empty spool has its marks and one segment.
+	streamSpoolFileCount = 2
+	frameIDBytes         = 8
 	// maxFrameLatency applies while a single server pauses and another chain works.
 	maxFrameLatency = time.Second
 )
@@ -269,29 +271,46 @@ var instrumentFault = fault{name: "restart of a stream writer", inject: func(s *
 	i.isClaimed = false
 }}
 
-// frameChecker requires that the frames of each source are a prefix of what it wrote.
+// frameChecker requires that the frames of each source are a prefix of what it wrote, or after an omission a subsequence.
 type frameChecker struct {
 	nextNumbers map[int]int
+	// firstOmitted has, by source, the number of the first frame that is missing before a later one.
+	firstOmitted map[int]int
+	hasOmission  bool
+}
+
+func (c *frameChecker) allowOmissions() client.CatOption {
+	return client.ReportOmissions(func(error) { c.hasOmission = true })
 }
 
 func (c *frameChecker) checkFrame(i *instrument, blob client.Blob) error {
 	if c.nextNumbers == nil {
-		c.nextNumbers = map[int]int{}
+		c.nextNumbers, c.firstOmitted = map[int]int{}, map[int]int{}
 	}
 	var id [frameIDBytes]byte
 	copy(id[:], blob.Data)
 	source := int(binary.LittleEndian.Uint32(id[4:]))
 	expected := c.nextNumbers[source]
+	for c.hasOmission && source < len(i.sources) && expected < i.sources[source].writtenCount && !bytes.Equal(blob.Data, generateFrame(source, expected)) {
+		if _, hasGap := c.firstOmitted[source]; !hasGap {
+			c.firstOmitted[source] = expected
+		}
+		expected++
+	}
 	if source >= len(i.sources) || expected >= i.sources[source].writtenCount || !bytes.Equal(blob.Data, generateFrame(source, expected)) {
 		return fmt.Errorf("R30: a reader of %s got %d bytes that start with %x, expected frame %d of source %d", i.prefix, len(blob.Data), id, expected, source)
 	}
-	c.nextNumbers[source]++
+	c.nextNumbers[source] = expected + 1
 	return nil
 }
 
 func (c *frameChecker) checkComplete(prefix string, sources []frameSource) error {
 	for source, counts := range sources {
-		if actual := c.nextNumbers[source]; actual < counts.acknowledgedCount {
+		actual, hasGap := c.firstOmitted[source]
+		if !hasGap {
+			actual = c.nextNumbers[source]
+		}
+		if actual < counts.acknowledgedCount {
 			return fmt.Errorf("R30: a read of %s has %d frames of source %d, of which %d were acknowledged before it", prefix, actual, source, counts.acknowledgedCount)
 		}
 	}
@@ -406,7 +425,7 @@ func (s *simulation) checkStreams(auditor *clientHost) error {
 		if err != nil {
 			return fmt.Errorf("read the frames of %s: %w", i.prefix, err)
 		}
-		if i.disk != nil && len(i.disk.ListFiles(streamSpoolPath)) > 1 {
+		if i.disk != nil && len(i.disk.ListFiles(streamSpoolPath)) > streamSpoolFileCount {
 			return fmt.Errorf("R32: the spool of %s keeps %q", i.prefix, i.disk.ListFiles(streamSpoolPath))
 		}
 	}

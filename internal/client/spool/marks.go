@@ -1,0 +1,111 @@
+package spool
+
+// This file keeps the evidence that tells damage from a torn write: which frames were synced, stored and deleted.
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+)
+
+const (
+	marksName  = "marks"
+	marksMagic = "CSSM"
+	// The two records of the file have different writers. It fits into one sector, so a write of either is atomic.
+	storedCountOffset = 96
+	marksBytes        = storedCountOffset + 16
+)
+
+// marks is the first record of the file.
+type marks struct {
+	// end follows a frame that was synced before this record was written. No later frame has been sent.
+	end Position
+	// The frames below firstFrame are acknowledged, and may be deleted.
+	firstFrame uint64
+}
+
+func (c *Config) computeBinding() uint64 {
+	return uint64(checksum.Compute(codec.AppendString(codec.AppendString(nil, c.ClusterID), c.Prefix)))
+}
+
+func (s *Spool) encodeMarks(m marks) []byte {
+	data := codec.AppendUint64(codec.AppendUint32([]byte(marksMagic), formatVersion), s.config.computeBinding())
+	data = appendChecksum(codec.AppendVarint(appendPosition(data, m.end), m.firstFrame), 0)
+	return append(data, make([]byte, storedCountOffset-len(data))...)
+}
+
+func (s *Spool) encodeStoredCount(storedCount uint64) []byte {
+	return appendChecksum(codec.AppendUint64(nil, storedCount), checksum.Sum(s.config.computeBinding()))
+}
+
+// loadMarks opens the file if it exists, and sets s.marks and s.storedCount from its valid records.
+func (s *Spool) loadMarks() (isValid bool, err error) {
+	file, err := s.config.Directory.Open(marksName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	s.marksFile = file
+	data := make([]byte, marksBytes)
+	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	storedRecord := data[storedCountOffset:]
+	if storedCount := codec.NewDecoder(storedRecord).ReadUint64(); slices.Equal(storedRecord, s.encodeStoredCount(storedCount)) {
+		s.storedCount = storedCount
+	}
+	decoder := codec.NewDecoder(data)
+	isKnownFormat := string(decoder.ReadBytes(uint64(len(marksMagic)))) == marksMagic && decoder.ReadUint32() == formatVersion
+	binding := decoder.ReadUint64()
+	decoded := marks{readPosition(decoder), decoder.ReadVarint()}
+	readChecksum(decoder, data, 0)
+	if !isKnownFormat || decoder.Err() != nil {
+		return false, nil
+	}
+	if binding != s.config.computeBinding() {
+		return false, s.config.newForeignError(findSegmentHeader(s.config.Directory))
+	}
+	s.marks = decoded
+	return true, nil
+}
+
+// createMarks precedes the first segment of formatVersion.
+func (s *Spool) createMarks() error {
+	file, err := publishFile(s.config.Directory, marksName, append(s.encodeMarks(s.marks), s.encodeStoredCount(0)...))
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.marksFile = file
+	return nil
+}
+
+// saveMarks makes next durable. A spool with only legacy segments has no file, and needs no free space to be sent.
+func (s *Spool) saveMarks(next marks) error {
+	if s.marksFile != nil {
+		_, err := s.marksFile.WriteAt(s.encodeMarks(next), 0)
+		if err := cmp.Or(err, s.syncFile(s.marksFile)); err != nil {
+			return err
+		}
+	}
+	s.marks = next
+	return nil
+}
+
+// RecordStored notes that the frames below storedCount need no copy in the spool any more. It does not sync, and
+// ignores a failure: without the note, damage to such a frame is reported as a possible loss.
+func (s *Spool) RecordStored(storedCount uint64) {
+	s.mutex.Lock()
+	file := s.marksFile
+	s.mutex.Unlock()
+	if file != nil {
+		_, _ = file.WriteAt(s.encodeStoredCount(storedCount), storedCountOffset)
+	}
+}
