@@ -171,6 +171,7 @@ func TestOpenCluster(t *testing.T) {
 		"Metadata": testMetadata, "InvalidNames": testInvalidNames, "Unsupported": testUnsupportedFeatures, "Copy": testCopy, "Buckets": testBuckets,
 		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongMarkers": testLongMarkers, "LongPrefixes": testLongCommonPrefixes,
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,
+		"PartFromALaterClock": testPartReplacesOneFromALaterClock,
 		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing, "HeadWithRanges": testHeadReadsNoContent,
 		"ContradictoryBodies": testContradictoryBodies, "DenseDocument": testDenseDocument, "PlusInCopySource": testPlusInCopySource, "PlusInPath": testPlusInPath,
 		"PlaceholderChecksum": testPlaceholderChecksum, "EmptyObjectOfMount": testEmptyObjectOfMount,

@@ -224,6 +224,20 @@ func testStoredUploadRecords(t *testing.T, c caller, bucket string) {
 		expectHeaders(t, "X-Amz-Meta-A", "b", "Content-Type", "text/plain", "X-Amz-Checksum-Crc32", minio.ChecksumCRC32.EncodeToString([]byte("ACGT")))
 }
 
+// testPartReplacesOneFromALaterClock holds the stored attempt of a gateway whose clock says 2116.
+func testPartReplacesOneFromALaterClock(t *testing.T, c caller, bucket string) {
+	target := c.createUpload(t, bucket+"/a")
+	_, id, _ := strings.Cut(target, "uploadId=")
+	c.cluster.PutObject(t, ".chainstore/uploads/"+id+"/times/00001.0", []byte(`{"unix_nanos":4611686018427387904,"nonce":"A"}`))
+	c.cluster.PutObject(t, ".chainstore/uploads/"+id+"/parts/00001.4000000000000000.A", []byte("{}"))
+	c.putPart(t, target, 1, []byte("ACGT"))
+	var page struct{ Part []struct{ ETag string } }
+	c.send(t, "GET", target, nil).decode(t, &page)
+	if len(page.Part) != 1 || page.Part[0].ETag != formatMD5Tag([]byte("ACGT")) {
+		t.Errorf("parts = %+v, expected the last upload", page.Part)
+	}
+}
+
 // recordCompletion leaves the state of a completion that failed before it created the object.
 func (c caller) recordCompletion(t *testing.T, target string) {
 	t.Helper()

@@ -103,7 +103,7 @@ func (h *handler) findOwnObject(x *exchange, upload *multipartUpload, conflict e
 }
 
 // resolveParts returns, for each stated part, the last attempt that has its ETag. That need not be the
-// last of all: the clocks of servers differ, and a delayed request can arrive after its retry.
+// last of all: a delayed request can arrive after its retry.
 func (h *handler) resolveParts(ctx context.Context, upload *multipartUpload, stated []statedPart) ([]storedPart, error) {
 	if len(stated) == 0 || len(stated) > maxPartNumber {
 		return nil, protocol.Errorf(malformedXML, "the request lists %d parts, expected 1 to %d", len(stated), maxPartNumber)

@@ -27,6 +27,7 @@ import (
 //
 //	ID/start                      uploadRecord, as JSON
 //	ID/parts/NUMBER.TIME.RANDOM   partRecord, as JSON, with the part's MD5 as its tag
+//	ID/times/NUMBER.INDEX         attemptRecord, as JSON. Its TIME exceeds those with a lower INDEX whatever the clocks say
 //	ID/end                        endAborted or endCompleted; being write-once, it decides their race
 //	ID/outcome                    the same, after an endCompleted whose key another write has taken
 const (
@@ -101,6 +102,12 @@ type partRecord struct {
 	// Location is the binary form of a client.Part.
 	Location []byte         `json:"location"`
 	Checksum objectChecksum `json:"checksum,omitzero"`
+}
+
+// attemptRecord orders the attempts of one part.
+type attemptRecord struct {
+	UnixNanos int64  `json:"unix_nanos"`
+	Nonce     string `json:"nonce"`
 }
 
 // storedPart is a listed partRecord. loadParts adds the fields after record.
@@ -219,13 +226,34 @@ func (h *handler) storePart(x *exchange, upload *multipartUpload, number int, so
 	if err != nil {
 		return err
 	}
-	name := upload.formatRecordName(fmt.Sprintf("parts/"+partNumberFormat+".%016x.%s", number, time.Now().UnixNano(), rand.Text()[:8]))
+	attemptTime, err := h.reserveAttemptTime(x.Context, upload, number)
+	if err != nil {
+		return err
+	}
+	name := upload.formatRecordName(fmt.Sprintf("parts/"+partNumberFormat+".%016x.%s", number, attemptTime, rand.Text()[:8]))
 	describe := func() client.Attributes { return client.Attributes{Tag: source.formatTag()} }
 	if err := h.writeRecord(x.Context, name, partRecord{location, source.checksum}, client.WithAttributes(describe)); err != nil {
 		return err
 	}
 	h.prehasher.addPart(x, upload, number, part)
 	return nil
+}
+
+// reserveAttemptTime returns a time in Unix nanoseconds after that of every finished attempt of the part. Unlike a listing, it needs no other chain than those of its records.
+func (h *handler) reserveAttemptTime(ctx context.Context, upload *multipartUpload, number int) (int64, error) {
+	attemptTime := time.Now().UnixNano()
+	for index := 0; ; index++ {
+		name := upload.formatRecordName(fmt.Sprintf("times/"+partNumberFormat+".%d", number, index))
+		// The random text keeps an equal time from passing for a repeat of this write.
+		if err := h.writeRecord(ctx, name, attemptRecord{attemptTime, rand.Text()}); !errors.Is(err, protocol.Written) {
+			return attemptTime, err
+		}
+		var earlier attemptRecord
+		if err := h.readRecord(ctx, name, &earlier); err != nil {
+			return 0, err
+		}
+		attemptTime = max(attemptTime, earlier.UnixNanos+1)
+	}
 }
 
 // listAttempts yields the records of the parts above afterNumber, by number and then by time.
