@@ -5,6 +5,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -20,7 +21,7 @@ func TestPowerLossOfTheClient(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
 		"staged file": testStagedFileSurvives, "marker": testMarkedRunSurvives, "download": testDownloadSurvives,
-		"marker during an upload": testMarkerDuringUpload, "nested mount": testNestedMountSurvives,
+		"marker during an upload": testMarkerDuringUpload, "nested mount": testNestedMountSurvives, "many runs in an outage": testRunsSurviveAnOutage,
 	})
 }
 
@@ -120,6 +121,21 @@ func testMarkerDuringUpload(s *shell) {
 	case <-finished:
 		s.Fatalf("Sync returned before it staged a file: %v", syncError)
 	}
+	s.expectFinishedRunBecomesDurable()
+}
+
+func testRunsSurviveAnOutage(s *shell) {
+	s.mountDisk()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(s, err)
+	defer silent.Close()
+	service := s.startCommand("sync", "disk", "outage", "--runs", "--marker", "done*", "--watch", "--endpoints", silent.Addr().String())
+	defer service.kill()
+	s.expectFinishedRunBecomesDurable()
+}
+
+// expectFinishedRunBecomesDurable writes a file and a marker to disk/run.
+func (s *shell) expectFinishedRunBecomesDurable() {
 	summary := generateContent(2, 500)
 	s.writeFiles(map[string]string{"disk/run/summary": summary, "disk/run/done-1": ""})
 	testutil.WaitUntil(s, "the summary is durable", func() error {

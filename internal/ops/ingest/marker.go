@@ -11,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -178,22 +177,7 @@ func (g *markerGate) isBelowExcludedDirectory(entryPath string) bool {
 
 // startFlushing flushes the tree while a marker exists, also while uploads or an outage delay check.
 func (g *markerGate) startFlushing(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var task sync.WaitGroup
-	task.Go(func() {
-		for interval := probeInterval; sleep(ctx, interval) == nil; {
-			start := time.Now()
-			hasMarker := g.findMarker()
-			interval = max(probeInterval, computeGatePause(start))
-			if hasMarker {
-				g.tree.Flush(g.isBelowExcludedDirectory)
-			}
-		}
-	})
-	return func() {
-		cancel()
-		task.Wait()
-	}
+	return startFlushTask(ctx, func() { g.tree.Flush(g.isBelowExcludedDirectory) }, g.findMarker)
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.

@@ -83,6 +83,9 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	start := time.Now()
 	files, markerPath, err := computeTreeDigest(ctx, config)
 	attempt.scanDuration = time.Since(start)
+	if files != run.files {
+		s.storedRuns.Delete(run.path)
+	}
 	losses, lossErr := s.losses.fetchDigest(ctx, s.Copier.Client, lossRefreshInterval, fetchLossDigest)
 	damage, _ := s.damage.fetchDigest(ctx, s.Copier.Client, damageRefreshInterval, fetchDamageDigest) // It does not fail.
 	// An outage does not revoke the previous result.

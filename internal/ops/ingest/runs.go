@@ -90,6 +90,8 @@ type runScheduler struct {
 	nextRank       int
 	finished       chan *runAttempt
 	losses, damage digestCache
+	// storedRuns has, by path, the fs.FileInfo of each run whose result is final for the tree that was last seen.
+	storedRuns sync.Map
 	// reportMutex serializes OnResult and OnRunResult.
 	reportMutex sync.Mutex
 }
@@ -99,7 +101,14 @@ type runScheduler struct {
 // it also stores new runs and late files, and returns only if ctx ends or the cluster refuses the token.
 func SyncRuns(ctx context.Context, config RunsConfig) error {
 	s := &runScheduler{RunsConfig: config, runs: map[string]*trackedRun{}, finished: make(chan *runAttempt)}
-	if err := s.checkConfig(ctx); err != nil {
+	if err := s.checkConfig(); err != nil {
+		return err
+	}
+	if !s.IsDryRun {
+		stopFlushing := s.startFlushing(ctx)
+		defer stopFlushing()
+	}
+	if err := s.checkToken(ctx); err != nil {
 		return err
 	}
 	defer s.stopAttempts()
@@ -137,7 +146,7 @@ func SyncRuns(ctx context.Context, config RunsConfig) error {
 }
 
 // checkConfig finds at the start what would fail for every run.
-func (s *runScheduler) checkConfig(ctx context.Context) error {
+func (s *runScheduler) checkConfig() error {
 	if s.ParallelCount < 1 {
 		return protocol.Errorf(protocol.InvalidArgument, "--parallel-runs is %d, expected at least 1", s.ParallelCount)
 	}
@@ -149,6 +158,12 @@ func (s *runScheduler) checkConfig(ctx context.Context) error {
 		if root.gate.hasMarker() {
 			root.warn(fmt.Errorf("%q itself has the marker; if it is one run, omit --runs", s.Directory))
 		}
+		return nil
+	})
+}
+
+func (s *runScheduler) checkToken(ctx context.Context) error {
+	return withSyncer(s.SyncConfig, func(root *syncer) error {
 		if _, err := root.findLists(ctx); isTokenError(err) {
 			return err
 		}
@@ -193,6 +208,7 @@ func (s *runScheduler) scanRoot() error {
 			continue
 		}
 		delete(s.runs, run.path)
+		s.storedRuns.Delete(run.path)
 		if run.result.Status == "" || run.result.Status == StatusWaiting {
 			s.OnNotice(fmt.Sprintf("run %q was renamed, moved or deleted before it was stored", run.path))
 		}
@@ -278,6 +294,9 @@ func (s *runScheduler) stopAttempts() {
 func (s *runScheduler) finishAttempt(attempt *runAttempt) error {
 	run, result := attempt.run, attempt.result
 	run.attempt, run.isAwaitingMarker = nil, attempt.isWatching
+	if run.files != (fingerprint{}) {
+		s.storedRuns.Store(run.path, run.info)
+	}
 	if isTokenError(result.Err) {
 		return result.Err
 	}
