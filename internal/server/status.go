@@ -2,11 +2,13 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -55,6 +57,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	for index, disk := range status.Disks {
 		status.Disks[index].ScrubAgeSeconds = s.repairer.FindScrubAge(disk.ID)
 	}
+	status.HasSilentMember = slices.ContainsFunc(snapshot.Peers, func(peer *topology.Peer) bool { return peer.IsSilent() && view.Projection.FindMember(peer.Name) >= 0 })
 	status.LostEpochs = s.listLostEpochs(view.History)
 	status.UnidentifiedLosses = s.waivers.ListLosses(view.History, snapshot.Chain)
 	status.Alarms = s.waivers.ListAlarms(status.UnidentifiedLosses)

@@ -61,4 +61,10 @@ func TestStatusAndMetricsShowTheQuotaAndTheQuorum(t *testing.T) {
 		testutil.RequireNoError(t, local.Kill(name))
 	}
 	waitForReports("no registry quorum", "chainstore_registry_quorum 0")
+
+	// The survivor cannot seal itself without the registry.
+	for _, peer := range local.Nodes()[1:3] {
+		testutil.RequireNoError(t, local.Kill(peer.Name))
+	}
+	waitForReports("1 unavailable", fmt.Sprintf(`chainstore_serving{chain="0",server=%q} 0`, server.Name))
 }

@@ -97,7 +97,7 @@ func (s scrape) addSlots(clusterMap *cluster.Map, chain uint32) {
 }
 
 func (s scrape) addServer(status *protocol.ServerStatus) {
-	s.addGauge("serving", "1 if the server is an unsealed member of the latest epoch that it knows.", convertBool(status.IsServing))
+	s.addGauge("serving", "1 if the server is an unsealed member of the latest epoch that it knows, and hears its other members.", convertBool(status.IsServing && !status.HasSilentMember))
 	s.addGauge("full", "1 if the server has no space for blobs.", convertBool(status.IsFull))
 	s.addGauge("alarms", "Conditions that need an operator; `chainstore status` prints them.", float64(len(status.Alarms)))
 	s.addGauge("connections", "Open connections of the binary protocol.", float64(status.ConnectionCount))

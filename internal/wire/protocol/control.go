@@ -255,6 +255,8 @@ type ServerStatus struct {
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// IsServing is true if Projection names this process and it is not sealed.
 	IsServing bool `json:"is_serving"`
+	// HasSilentMember is true if another member of Projection does not answer this server. It is only for its own metrics.
+	HasSilentMember bool `json:"-"`
 	// IsEpochConfirmed is true if the server confirmed, after the request arrived, that
 	// Projection is its chain's latest.
 	IsEpochConfirmed bool `json:"is_epoch_confirmed,omitempty"`
