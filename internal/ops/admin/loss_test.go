@@ -25,3 +25,14 @@ func TestPredictReplacement(t *testing.T) {
 	expectPrediction("a", "already has a replacement")
 	expectPrediction("b", "admin add-spare")
 }
+
+func TestRebuildDropsTheGapsOfReusedEpochs(t *testing.T) {
+	current := buildSnapshot().Map
+	current.Chains[0].AddGapLog(cluster.GapLog{Epoch: 2, Length: 4096})
+	current.Chains[0].AddGapLog(cluster.GapLog{Epoch: 3, Length: 4096})
+	plan := &Plan{Next: current}
+	plan.dropLossDeclarations(current, 0, 2)
+	if gap := plan.Next.Chains[0].Gap; gap.FindLog(2) == nil || gap.FindLog(3) != nil || plan.Next.Version != current.Version+1 {
+		t.Errorf("map version %d has the gap %+v, expected a new version with only epoch 2", plan.Next.Version, gap)
+	}
+}

@@ -200,18 +200,23 @@ func (p *Plan) setFallbackEpochs(current *cluster.Map, chainID uint32, history *
 	}
 }
 
-// dropLossDeclarations removes a chain's lost ranges and waivers above lastEpoch, which ends its restored
+// dropLossDeclarations removes a chain's lost ranges, waivers and gaps above lastEpoch, which ends its restored
 // history. The chain uses those epoch numbers again, for logs that no operator has given up.
 func (p *Plan) dropLossDeclarations(current *cluster.Map, chainID uint32, lastEpoch uint64) {
 	chain := p.Next.Chains[chainID]
 	lostRanges := slices.DeleteFunc(slices.Clone(chain.LostRanges), func(lost cluster.LostRange) bool { return lost.Epoch > lastEpoch })
 	waivedEpochs := slices.DeleteFunc(slices.Clone(chain.WaivedEpochs), func(epoch uint64) bool { return epoch > lastEpoch })
-	if len(lostRanges) == len(chain.LostRanges) && len(waivedEpochs) == len(chain.WaivedEpochs) {
+	isReused := func(log cluster.GapLog) bool { return log.Epoch > lastEpoch }
+	hasReusedGap := chain.Gap != nil && slices.ContainsFunc(chain.Gap.Logs, isReused)
+	if len(lostRanges) == len(chain.LostRanges) && len(waivedEpochs) == len(chain.WaivedEpochs) && !hasReusedGap {
 		return
 	}
 	p.addEffect("chain %d uses the epoch numbers from %d again, so its lost ranges and waivers for those are removed", chainID, lastEpoch+1)
 	p.ensureSuccessor(current)
 	p.Next.Chains[chainID].LostRanges, p.Next.Chains[chainID].WaivedEpochs = lostRanges, waivedEpochs
+	if gap := p.Next.Chains[chainID].Gap; hasReusedGap {
+		gap.Logs = slices.DeleteFunc(gap.Logs, isReused)
+	}
 }
 
 // ensureSuccessor makes p.Next a map that can be changed, if it is still current.
