@@ -208,3 +208,10 @@ But a disk's monitor reads the identity file every 250 ms while the disk is acti
 
 The text of P1 to P5 is unchanged, and no rule of 2f5e6884 was lost. R1, R4, R7, R8, R11, R15 and R19 changed as the designs of marks, streams, member reads, waivers and versions require.
 R30 is narrower than its design: a late copy is compared only with the last 16,384 parts. The manual was corrected where it overstated R16, and where it understated what a waiver and a lost header cost.
+
+## After 0e7f4830
+
+### Python
+
+`test_follower_does_not_end_silently` sends SIGQUIT instead of SIGTERM, which [the child now ignores](bugs/public-python-service-stop-loses-frames.md). Both of its signals must still raise an error.
+`check_signals_to_every_process` requires the right results under SIGTERM.
