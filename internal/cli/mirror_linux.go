@@ -149,7 +149,8 @@ func (c *mirrorRunCommand) Run(env *environment) error {
 }
 
 type mirrorVerifyCommand struct {
-	Full bool `help:"Also read every pack."`
+	Full           bool `help:"Also read every pack."`
+	AcceptDataLoss bool `help:"Give up the objects that stay unreadable and may have what no server holds, so that it can be declared lost."`
 	agentFlags
 }
 
@@ -158,7 +159,7 @@ func (c *mirrorVerifyCommand) Run(env *environment) error {
 	if err != nil {
 		return err
 	}
-	results, err := agent.Verify(env.ctx, config, c.Full, c.Timeout)
+	results, err := agent.Verify(env.ctx, config, agent.Verification{ReadsPacks: c.Full, AcceptsDataLoss: c.AcceptDataLoss, Timeout: c.Timeout})
 	if len(results) == 0 {
 		return err
 	}
@@ -184,6 +185,9 @@ func (c *mirrorVerifyCommand) Run(env *environment) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", result.Chain, humanize.Bytes(result.CommittedBytes), humanize.Bytes(result.MissingBytes), len(result.DamagedObjects), outcome)
 		damage = append(damage, result.DamagedObjects...)
+		for _, object := range result.AbandonedObjects {
+			damage = append(damage, "given up: "+object)
+		}
 	}
 	for _, line := range damage {
 		fmt.Fprintln(table, line)

@@ -16,12 +16,13 @@ import (
 )
 
 type mirrorRestoreCommand struct {
-	Servers    []string `arg:"" optional:"" name:"server" help:"With --chain: the spares, or servers or hosts in the deployment, that replace its servers (default: those are reinstalled)."`
-	Chain      *uint32  `xor:"target" required:"" placeholder:"N" help:"Restore a chain that has lost all its servers."`
-	Site       bool     `xor:"target" required:"" help:"Restore the whole cluster into an empty registry and the servers of the deployment."`
-	PoweredOff bool     `help:"Declare that the old servers are powered off permanently, or have lost their disks."`
-	Generation uint32   `placeholder:"N" help:"With --site: the generation to restore (default: the latest)."`
-	LastEpochs []string `name:"last-epoch" placeholder:"CHAIN=EPOCH/CHECKSUM" help:"With --site: the epoch at which a forked or damaged history ends."`
+	Servers        []string `arg:"" optional:"" name:"server" help:"With --chain: the spares, or servers or hosts in the deployment, that replace its servers (default: those are reinstalled)."`
+	Chain          *uint32  `xor:"target" required:"" placeholder:"N" help:"Restore a chain that has lost all its servers."`
+	Site           bool     `xor:"target" required:"" help:"Restore the whole cluster into an empty registry and the servers of the deployment."`
+	PoweredOff     bool     `help:"Declare that the old servers are powered off permanently, or have lost their disks."`
+	Generation     uint32   `placeholder:"N" help:"With --site: the generation to restore (default: the latest)."`
+	LastEpochs     []string `name:"last-epoch" placeholder:"CHAIN=EPOCH/CHECKSUM" help:"With --site: the epoch at which a forked or damaged history ends."`
+	AcceptDataLoss bool     `help:"Give up what the store may hold, and a refusal has named."`
 	storeFlags
 	changeFlags
 	deploymentFlag
@@ -59,7 +60,7 @@ func (c *mirrorRestoreCommand) Run(env *environment) error {
 	defer store.Close()
 	var stderrMutex sync.Mutex
 	restore := admin.Restore{
-		Runtime: platform.System{}, Registry: store, Timeout: c.Timeout, IsPoweredOff: c.PoweredOff, IsDryRun: c.DryRun,
+		Runtime: platform.System{}, Registry: store, Timeout: c.Timeout, IsPoweredOff: c.PoweredOff, IsDryRun: c.DryRun, AcceptsDataLoss: c.AcceptDataLoss,
 		Warn: func(warning error) {
 			stderrMutex.Lock()
 			defer stderrMutex.Unlock()

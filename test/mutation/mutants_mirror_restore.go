@@ -103,6 +103,21 @@ var _ = registerMutants([]mutant{
 	{"R27", "A wait succeeds for a position beyond a waived seal", testID{"test/rules", "TestWaitFailsForAPositionThatARestoreHasLost"}, []edit{
 		{"server/mirror.go", "view.History.IsFinal(target.Epoch) &&", "false &&"},
 	}},
+	{"R35", "An unreadable object proves a loss", testID{"test/rules", "TestR35UnreadableObjectProvesNoLoss"}, []edit{
+		{"mirror/logreader/damage.go", "!listed.isUnknown() || !listed.affects(ranges)", "true"},
+	}},
+	{"R35", "An earlier failure proves a loss", testID{"test/rules", "TestR35EarlierDamageIsNoProof"}, []edit{
+		{"mirror/logreader/holdings.go", "r.repeatFailedReads(r.applyDamage(listed), suspected)", "nil"},
+	}},
+	{"R35", "A missing key proves damage", testID{"test/rules", "TestR35MissingKeyProvesNoLoss"}, []edit{
+		{"mirror/repository/failure.go", "checkErr != nil || hasEveryKey", "checkErr != nil || hasEveryKey || true"},
+	}},
+	{"R35", "A restore trusts the record of a pack under another key", testID{"test/rules", "TestR35RestoreNeedsEveryKey"}, []edit{
+		{"mirror/logreader/holdings.go", "listed.hasRecord && hasEveryKey[listed.Ancestor]", "listed.hasRecord"},
+	}},
+	{"R35", "A range is salvaged while the mirror is silent", testID{"test/rules", "TestR35SalvageWaitsForTheMirror"}, []edit{
+		{"server/repair/salvage.go", "if input.isFallbackUnknown {", "if false {"},
+	}},
 	{"R28", "A restore needs no declaration", restoreDecisionTest, []edit{
 		{"ops/admin/restore.go", "r.IsPoweredOff || r.IsDryRun", "true"},
 	}},

@@ -44,6 +44,7 @@ var loadAgentKeys, loadEscrowKeys = sync.OnceValue(generateMirrorKeys), sync.Onc
 type mirrorScript struct {
 	*script
 	store     *storetest.MemoryStore
+	agentKeys repository.Keys
 	agentHost *network.Host
 	agent     *scheduler.Process
 	// warnings are those of the restores.
@@ -52,7 +53,7 @@ type mirrorScript struct {
 
 func runMirrorScript(t *testing.T, steps func(s *mirrorScript)) {
 	runScriptWithSeeds(t, 0, mirrorSeedCount, func(base *script) {
-		s := &mirrorScript{script: base, store: storetest.NewMemoryStore(), agentHost: base.network.AddHost("agent")}
+		s := &mirrorScript{script: base, store: storetest.NewMemoryStore(), agentKeys: loadAgentKeys(), agentHost: base.network.AddHost("agent")}
 		s.requireNoError(repository.Initialize(context.Background(), s.store, loadAgentKeys(), loadEscrowKeys(), layout.Root{ClusterID: clusterID, Generation: 1}, 0))
 		s.changeMap(func(next *cluster.Map) { next.Mirror = &cluster.Mirror{Generation: 1} })
 		s.waitForMap()
@@ -71,7 +72,7 @@ func (s *mirrorScript) waitForMap() {
 
 func (s *mirrorScript) newAgentConfig(process *scheduler.Process) agent.Config {
 	config := agent.Config{
-		Name: cluster.DefaultMirrorAgent, Store: s.store, Keys: loadAgentKeys(), Runtime: process, Network: s.agentHost.Attach(process),
+		Name: cluster.DefaultMirrorAgent, Store: s.store, Keys: s.agentKeys, Runtime: process, Network: s.agentHost.Attach(process),
 		Logger: slog.New(slog.NewTextHandler(&s.serverLog, nil)).With("machine", "agent"),
 	}
 	for _, m := range s.machines {

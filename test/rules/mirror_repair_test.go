@@ -242,7 +242,7 @@ func TestWaitAndVerifyFailWhileTheMirrorMayLackReadableBlobs(t *testing.T) {
 			s.Fatalf("error of the wait = %v, expected one for the range whose index is lost", err)
 		}
 		s.stopAgent()
-		if results, err := agent.Verify(context.Background(), s.newAgentConfig(s.control), false, time.Minute); !errors.Is(err, protocol.DataLost) || results[0].OmittedBytes == 0 {
+		if results, err := agent.Verify(context.Background(), s.newAgentConfig(s.control), agent.Verification{Timeout: time.Minute}); !errors.Is(err, protocol.DataLost) || results[0].OmittedBytes == 0 {
 			s.Fatalf("results = %+v, %v; expected omitted bytes and data_lost", results, err)
 		}
 	})

@@ -191,7 +191,7 @@ func (s *session) open(ctx context.Context) (err error) {
 	if s.repository, err = repository.OpenForUpload(ctx, s.Store, s.Keys, root, s.mirror.EnableID); err != nil {
 		return err
 	}
-	s.logs = logreader.New(logreader.Config{Context: s.tasks.Context(), Runtime: s.Runtime, Repository: s.repository, ReportDamage: s.rejectObject})
+	s.logs = logreader.New(logreader.Config{Context: s.tasks.Context(), Runtime: s.Runtime, Repository: s.repository, ReportDamage: s.rejectObject, AcceptUnreadable: refuseUnreadable})
 	if err := s.loadMetadata(ctx); err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (s *session) runAudits() {
 	}
 }
 
-// auditChain lists c again, and rejects the packs that check finds missing or damaged.
+// auditChain lists c again, and rejects the packs that check finds missing, damaged or unreadable.
 func (s *session) auditChain(ctx context.Context, c *chain, check func(storedPack) error) error {
 	packs, err := s.loadChain(ctx, c)
 	if err != nil {
@@ -119,6 +119,10 @@ func (s *session) rejectPack(ctx context.Context, c *chain, key layout.Key, caus
 		s.reopenLogs(c)
 	})
 	s.progress.Notify()
+	// The next process may have the key.
+	if errors.Is(cause, repository.ErrWrongKey) {
+		return nil
+	}
 	recordKey := s.newKey(layout.Key{Kind: layout.KindDamaged, Chain: key.Chain, Log: key.Log, Range: key.Range, Number: key.Attempt, Ancestor: key.Ancestor})
 	return s.repository.WriteJSON(ctx, recordKey, layout.DamageRecord{Key: key.String(), Error: cause.Error()})
 }

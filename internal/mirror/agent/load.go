@@ -24,7 +24,7 @@ type storedPack struct {
 	recordKind layout.Kind
 }
 
-// readObjects lists directory, which belongs to c, and passes each object to read. It returns the keys of the valid objects, and the damaged ones.
+// readObjects lists directory, which belongs to c, and passes each object to read. It returns the keys of the valid objects, and the damaged or unreadable ones.
 func (s *session) readObjects(ctx context.Context, c *chain, directory string, read func(layout.Key) error) (valid []layout.Key, damage []damagedObject, err error) {
 	entries, err := s.listEvidence(ctx, c, directory)
 	if err != nil {
@@ -40,7 +40,7 @@ func (s *session) readObjects(ctx context.Context, c *chain, directory string, r
 	for index, failure := range failures {
 		if failure == nil {
 			valid = append(valid, entries[index].Key)
-		} else if errors.Is(failure, protocol.ChecksumMismatch) {
+		} else if repository.IsObjectFailure(failure) && !errors.Is(failure, protocol.NotFound) {
 			damage = append(damage, damagedObject{entries[index].Key, failure})
 		}
 	}

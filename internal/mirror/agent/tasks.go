@@ -118,7 +118,7 @@ func (s *session) answerFetch(chainID uint32, fetch protocol.FetchRequest) (*buf
 		// The read that has supplied the batch has recorded any damage.
 		return nil, nil
 	}
-	data, supplied, err := s.logs.ReadLog(logreader.Log{Chain: chainID, ID: fetch.Log}, fetch.Range)
+	data, supplied, err := s.logs.ReadLog(logreader.Log{Chain: chainID, ID: fetch.Log}, fetch.Range, fetch.Mode == protocol.FetchCopies)
 	switch {
 	case err != nil:
 		return nil, err
@@ -132,6 +132,11 @@ func (s *session) answerFetch(chainID uint32, fetch protocol.FetchRequest) (*buf
 		data.Bytes = data.Bytes[:supplied[len(supplied)-1].End-fetch.Range.Start]
 	}
 	return data, nil
+}
+
+// refuseUnreadable is logreader.Config.AcceptUnreadable for the servers' requests.
+func refuseUnreadable(_ layout.Key, cause error) error {
+	return protocol.Errorf(protocol.Unavailable, "%v; repair the store or the agent's key file, or give the object up with 'chainstore mirror verify --accept-data-loss'", cause)
 }
 
 // rejectObject stops counting an object that has failed a server's read, so that it is uploaded again. It does not block.

@@ -24,12 +24,23 @@ type ChainResult struct {
 	OmittedBytes uint64 `json:"omitted_bytes"`
 	// DamagedObjects describes the damaged objects that no other one had replaced.
 	DamagedObjects []string `json:"damaged_objects,omitempty"`
+	// AbandonedObjects describes the unreadable objects that Verification.AcceptsDataLoss has given up.
+	AbandonedObjects []string `json:"abandoned_objects,omitempty"`
 }
 
-// Verify compares the mirror of every chain with its history, and uploads what is missing or damaged. It reads all
-// metadata and chunks, and with readsPacks every pack. It gives up once a failure has lasted for timeout.
+// Verification selects what Verify does.
+type Verification struct {
+	// ReadsPacks reads every pack too.
+	ReadsPacks bool
+	// AcceptsDataLoss gives up the unreadable objects that may have what no server holds, and ends the verification if there is one.
+	AcceptsDataLoss bool
+	// Timeout is how long a failure may last.
+	Timeout time.Duration
+}
+
+// Verify compares the mirror of every chain with its history, and uploads what is missing or damaged. It reads all metadata and chunks.
 // It sends the servers no report, so it may run beside the agents. The results may accompany an error.
-func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Duration) ([]ChainResult, error) {
+func Verify(ctx context.Context, config Config, request Verification) ([]ChainResult, error) {
 	servers := newServerPool(config)
 	defer servers.close()
 	m, err := servers.discoverMap(ctx)
@@ -47,18 +58,25 @@ func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Du
 	}
 	chains := s.listOwnedChains()
 	results := make([]ChainResult, len(chains))
-	if err := s.runParallel(len(chains), chainConcurrency, func(index int) error { return s.inspectChain(ctx, chains[index], readsPacks, &results[index]) }); err != nil {
+	if err := s.runParallel(len(chains), chainConcurrency, func(index int) error { return s.inspectChain(ctx, chains[index], request.ReadsPacks, &results[index]) }); err != nil {
 		return nil, err
 	}
-	targets, err := s.confirmTargets(ctx, chains, timeout)
+	targets, err := s.confirmTargets(ctx, chains, request.Timeout)
 	if err != nil {
 		return nil, err
 	}
 	s.withMutex(func() {
 		for index, c := range chains {
 			results[index].CommittedBytes, results[index].MissingBytes, _ = s.countBytes(c, targets[index])
+			results[index].UnrepairedBytes = results[index].MissingBytes
 		}
 	})
+	if request.AcceptsDataLoss {
+		err := s.runParallel(len(chains), chainConcurrency, func(index int) error { return s.abandonUnreadable(ctx, chains[index], targets[index], &results[index]) })
+		if err != nil || slices.ContainsFunc(results, func(result ChainResult) bool { return len(result.AbandonedObjects) > 0 }) {
+			return results, cmp.Or[error](err, protocol.Errorf(protocol.DataLost, "unreadable objects of the mirror were given up, so 'chainstore admin declare-lost range' no longer waits for them"))
+		}
+	}
 	for isComplete := false; !isComplete && err == nil; err = cmp.Or(err, ctx.Err()) {
 		s.runRound(roundInterval)
 		s.progress.Wait(ctx, roundInterval)
@@ -70,7 +88,7 @@ func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Du
 				awaitsSalvage := slices.ContainsFunc(c.unfinished, func(log *logState) bool { return len(log.lost.Subtract(log.excused)) > 0 })
 				if results[index].UnrepairedBytes > 0 || c.ready == nil || awaitsSalvage {
 					isComplete = false
-					err = cmp.Or(err, s.findVerifyFailure(c, timeout))
+					err = cmp.Or(err, s.findVerifyFailure(c, request.Timeout))
 				}
 			}
 		})

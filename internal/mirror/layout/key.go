@@ -64,18 +64,20 @@ const (
 	KindIncomplete Kind = "incomplete"
 	// KindDamaged records that a pack has failed a later read. Any process may write one, so it has an attempt of its own.
 	KindDamaged Kind = "damaged"
+	// KindAbandoned records that an operator has given up an unreadable chunk, pack or salvaged range. Its key is like that of KindDamaged.
+	KindAbandoned Kind = "abandoned"
 )
 
 // IsInherited reports whether a generation includes the objects of kind k that its ancestors have.
 func (k Kind) IsInherited() bool {
-	return slices.Contains([]Kind{KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged}, k)
+	return slices.Contains([]Kind{KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged, KindAbandoned}, k)
 }
 
 // Key names an object within its Root. The fields that its Kind does not use are zero.
 type Key struct {
 	Kind Kind
 	// Number is the sequence of a generation record, the version of a map, the Unix milliseconds of a checkpoint, the
-	// attempt of the pack that a damage record describes, or the encrypted size of the pack of another record.
+	// attempt of the object that a DamageRecord describes, or the encrypted size of the pack of another record.
 	Number uint64
 	// Name is that of a revocation list.
 	Name  string
@@ -122,7 +124,7 @@ func (k Key) String() string {
 		return fmt.Sprintf("%s/%s.%016x", k.Kind, k.Name, k.Attempt)
 	case KindProjection:
 		return fmt.Sprintf("%s%08x-%016x.%016x", k.Kind.ChainPrefix(k.Chain), k.Log.Number, k.Log.Checksum, k.Attempt)
-	case KindVerified, KindIncomplete, KindDamaged:
+	case KindVerified, KindIncomplete, KindDamaged, KindAbandoned:
 		return fmt.Sprintf("%s%016x-%016x.%016x.%016x", k.Kind.LogPrefix(k.Chain, k.Log), k.Range.Start, k.Range.End, k.Number, k.Attempt)
 	}
 	return fmt.Sprintf("%s%016x-%016x.%016x", k.Kind.LogPrefix(k.Chain, k.Log), k.Range.Start, k.Range.End, k.Attempt)
@@ -145,10 +147,10 @@ func ParseKey(text string) (key Key, isValid bool) {
 		key.Number, isValid = values[0], true
 	case KindRevocations:
 		key.Name, isValid = fields[1], strings.Trim(fields[1], "0123456789abcdef") == ""
-	case KindProjection, KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged:
+	case KindProjection, KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged, KindAbandoned:
 		key.Chain, key.Log = uint32(values[0]), cluster.EpochID{Number: values[1], Checksum: values[2]}
 		isValid = key.Chain < cluster.MaxChainCount && key.Log.Number > 0
-		if key.Kind == KindVerified || key.Kind == KindIncomplete || key.Kind == KindDamaged {
+		if key.Kind == KindVerified || key.Kind == KindIncomplete || key.Kind == KindDamaged || key.Kind == KindAbandoned {
 			key.Number = values[5]
 		}
 		if key.Kind != KindProjection {

@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-var allKinds = []Kind{KindGeneration, KindMap, KindRevocations, KindCheckpoint, KindProjection, KindChunk, KindPack, KindVerified, KindIncomplete, KindDamaged}
+var allKinds = []Kind{KindGeneration, KindMap, KindRevocations, KindCheckpoint, KindProjection, KindChunk, KindPack, KindVerified, KindIncomplete, KindDamaged, KindAbandoned}
 
 func drawKey(random *rand.Rand) Key {
 	drawNumber := func() uint64 { return random.Uint64() >> random.IntN(64) }
@@ -23,7 +23,7 @@ func drawKey(random *rand.Rand) Key {
 	case KindRevocations:
 		key.Name = fmt.Sprintf("%016x%016x", drawNumber(), drawNumber())
 		return key
-	case KindVerified, KindIncomplete, KindDamaged:
+	case KindVerified, KindIncomplete, KindDamaged, KindAbandoned:
 		key.Number = drawNumber()
 	}
 	key.Chain, key.Log = random.Uint32N(cluster.MaxChainCount), cluster.EpochID{Number: max(drawNumber(), 1), Checksum: drawNumber()}

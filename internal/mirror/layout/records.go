@@ -37,7 +37,7 @@ type PackRecord struct {
 	AffectedBatches rangeset.Set `json:"affected_batches,omitempty"`
 }
 
-// DamageRecord is the content of a KindDamaged object.
+// DamageRecord is the content of a KindDamaged or KindAbandoned object.
 type DamageRecord struct {
 	Key   string `json:"key"`
 	Error string `json:"error"`

@@ -31,20 +31,33 @@ type openPack struct {
 	// damagedBlocks are the ranges of the file that have failed since usePack took the pack, and damage is their error.
 	damagedBlocks rangeset.Set
 	damage        error
+	// invalidBlockErr is nil if the pack's record names the blocks that it was uploaded without. Otherwise each read looks for those.
+	invalidBlockErr error
 }
 
 func (p *openPack) ReadAt(destination []byte, offset int64) (int, error) {
+	count, err := p.readUnits(destination, offset)
+	if p.invalidBlockErr != nil && offset%pack.BlockBytes == 0 {
+		if invalid := p.reader.ID.FindInvalidBlocks(destination[:count-count%pack.BlockBytes], uint64(offset)); len(invalid) > 0 {
+			p.damagedBlocks, p.damage = p.damagedBlocks.Union(invalid), cmp.Or(p.damage, p.invalidBlockErr)
+		}
+	}
+	return count, err
+}
+
+// readUnits returns zeros for the units of encryption that fail.
+func (p *openPack) readUnits(destination []byte, offset int64) (int, error) {
 	count, err := p.file.ReadAt(destination, offset)
-	if !errors.Is(err, protocol.ChecksumMismatch) {
+	if !isDamage(err) {
 		return count, err
 	}
-	p.damage = err
 	for count = 0; count < len(destination); {
 		start := offset + int64(count)
 		unit := destination[count:min(count+int(encryptionUnitBytes-start%encryptionUnitBytes), len(destination))]
 		unitBytes, err := p.file.ReadAt(unit, start)
-		if errors.Is(err, protocol.ChecksumMismatch) {
+		if isDamage(err) {
 			clear(unit)
+			p.damage = repository.SelectFailure(p.damage, err)
 			p.damagedBlocks = p.damagedBlocks.Add(rangeset.Range{Start: uint64(start), End: uint64(start) + uint64(len(unit))})
 		} else if err != nil {
 			return count + unitBytes, err
@@ -79,39 +92,45 @@ func (p *openPack) listAffectedBatches() (affected rangeset.Set, err error) {
 	return affected, err
 }
 
-func (r *Reader) takePack(entry repository.Entry) (*openPack, error) {
+func (r *Reader) takePack(entry object) (*openPack, error) {
 	r.mutex.Lock()
-	if index := slices.IndexFunc(r.idlePacks, func(idle *openPack) bool { return idle.key == entry.Key }); index >= 0 {
+	if index := slices.IndexFunc(r.idlePacks, func(idle *openPack) bool { return idle.key == entry.Key }); index >= 0 && entry.damage.cause == nil {
 		defer r.mutex.Unlock()
 		opened := r.idlePacks[index]
 		r.idlePacks = slices.Delete(r.idlePacks, index, index+1)
 		return opened, nil
 	}
 	r.mutex.Unlock()
-	reader, _, err := r.Repository.OpenPack(r.Context, entry)
-	if errors.Is(err, protocol.ChecksumMismatch) {
-		r.recordDamage(entry.Key, objectDamage{isUnreadable: true, isInStore: true}, err)
-	}
+	return r.openPack(entry)
+}
+
+func (r *Reader) openPack(entry object) (*openPack, error) {
+	reader, _, err := r.Repository.OpenPack(r.Context, entry.Entry)
+	r.recordWholeRead(entry.Key, err)
 	opened := &openPack{key: entry.Key, file: reader.File}
 	opened.reader = pack.Reader{ID: reader.ID, File: opened}
+	if !entry.hasRecord {
+		opened.invalidBlockErr = r.Repository.NewDamageError(entry.Key, errors.New("it was uploaded with invalid blocks"))
+	}
 	return opened, err
 }
 
 // usePack calls read, and returns the batches that depend on the damage which that has met.
 func (r *Reader) usePack(entry object, read func(*openPack) error) (affected rangeset.Set, err error) {
-	opened, err := r.takePack(entry.Entry)
+	opened, err := r.takePack(entry)
 	if err != nil {
 		return nil, err
 	}
 	if err = read(opened); errors.Is(err, pack.ErrCorrupt) {
 		// Without its header or its table, the pack reproduces no batch reliably.
-		affected, err = rangeset.Set{entry.Range}, r.Repository.NewDamageError(entry.Key, err)
+		affected, err = rangeset.Set{entry.Range}, cmp.Or(opened.damage, r.Repository.NewDamageError(entry.Key, err))
 	} else if err == nil && len(opened.damagedBlocks) > 0 {
 		affected, err = opened.listAffectedBatches()
 	}
 	if len(affected) > 0 {
 		// Authentic bytes of an incomplete pack are those of the servers, so another upload would be no better.
-		r.recordDamage(entry.Key, objectDamage{batches: affected, isInStore: opened.damage != nil || !entry.isIncomplete}, cmp.Or(opened.damage, err))
+		damage := objectDamage{blocks: opened.damagedBlocks, batches: affected, isInStore: opened.damage != nil || !entry.isIncomplete, cause: cmp.Or(opened.damage, err)}
+		r.recordDamage(entry.Key, damage, false)
 	}
 	if err == nil && opened.damage == nil {
 		r.mutex.Lock()
@@ -130,8 +149,8 @@ func (r *Reader) ReadPack(log Log, packRange, blocks rangeset.Range) (*buffer.Bu
 	data, unread := buffer.Get(int(blocks.Length())), rangeset.Set{blocks}
 	var hasCopy bool
 	var damage error
-	for _, listed := range objects {
-		if listed.Kind != layout.KindPack || listed.Range != packRange || len(unread) == 0 {
+	for _, listed := range r.applyDamage(objects) {
+		if !listed.hasRecord || listed.damage.isUnusable || listed.Range != packRange || len(unread) == 0 {
 			continue
 		}
 		_, err = r.usePack(listed, func(opened *openPack) error {

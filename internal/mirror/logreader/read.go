@@ -1,7 +1,6 @@
 package logreader
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
-	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -28,17 +26,24 @@ type cachedChunk struct {
 }
 
 // ReadLog returns the bytes of bounds, with zeros for what the mirror lacks, and the ranges that it has. It prefers
-// objects without known damage. It lacks a part only by a listing that follows the call. The caller releases data.
-func (r *Reader) ReadLog(log Log, bounds rangeset.Range) (data *buffer.Buffer, supplied rangeset.Set, err error) {
+// objects without known damage. It lacks a part only by a listing and by reads that follow the call. If needsProof
+// or it has nothing, it fails instead if an unreadable object may have that part. The caller releases data.
+func (r *Reader) ReadLog(log Log, bounds rangeset.Range, needsProof bool) (data *buffer.Buffer, supplied rangeset.Set, err error) {
 	data = buffer.Get(int(bounds.Length()))
+	var objects []object
+	var intact rangeset.Set
 	for attempt := range maxListingAttempts {
-		var objects []object
 		if objects, err = r.listObjects(log, attempt > 0); err != nil {
 			break
 		}
-		if supplied, err = r.readObjects(objects, bounds, data.Bytes); !errors.Is(err, protocol.NotFound) && (err != nil || attempt > 0 || supplied.Contains(bounds)) {
+		objects = slices.DeleteFunc(slices.Clone(objects), func(candidate object) bool { return !candidate.usable.Overlaps(bounds) })
+		supplied, intact, err = r.readObjects(r.applyDamage(objects), bounds, data.Bytes)
+		if !errors.Is(err, protocol.NotFound) && (err != nil || attempt > 0 || intact.Contains(bounds) || supplied.Contains(bounds) && !needsProof) {
 			break
 		}
+	}
+	if err == nil && (needsProof || len(supplied) == 0) {
+		err = r.requireProof(log, r.applyDamage(objects), intact.Gaps(bounds))
 	}
 	if err != nil {
 		data.Release()
@@ -50,45 +55,75 @@ func (r *Reader) ReadLog(log Log, bounds rangeset.Range) (data *buffer.Buffer, s
 	return data, supplied, nil
 }
 
-// readObjects fills the supplied parts of destination, which stands for bounds. It returns NotFound if a missing object had another part.
-func (r *Reader) readObjects(objects []object, bounds rangeset.Range, destination []byte) (supplied rangeset.Set, missingErr error) {
-	objects = slices.DeleteFunc(slices.Clone(objects), func(candidate object) bool { return !candidate.usable.Overlaps(bounds) })
-	readParts := func(source object, offered rangeset.Set, acceptsDamage bool) error {
+// ReadAll reads what the objects of log have of ranges, and fails unless it is proven that the mirror lacks the rest.
+func (r *Reader) ReadAll(log Log, ranges rangeset.Set) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	objects, err := r.listObjects(log, true)
+	if err != nil {
+		return err
+	}
+	stored := collectHoldings(objects)
+	for _, bounds := range stored.Held.Union(stored.Damaged).Intersect(ranges) {
+		for ; !bounds.IsEmpty(); bounds.Start += layout.MaxChunkBytes {
+			data, _, err := r.ReadLog(log, bounds.Intersect(rangeset.Range{End: bounds.Start + layout.MaxChunkBytes}), true)
+			if err != nil {
+				return err
+			}
+			data.Release()
+		}
+	}
+	return nil
+}
+
+// readObjects fills the supplied parts of destination, which stands for bounds. intact is what it has read of those
+// from whole batches and without a failure. It returns NotFound if a missing object had another part.
+func (r *Reader) readObjects(objects []object, bounds rangeset.Range, destination []byte) (supplied, intact rangeset.Set, missingErr error) {
+	var storeErr error
+	readParts := func(source object, offered rangeset.Set, acceptsDamage bool) {
 		for _, part := range supplied.Gaps(bounds).Intersect(offered) {
+			if storeErr != nil {
+				return
+			}
 			damaged, err := r.readObject(source, destination[part.Start-bounds.Start:part.End-bounds.Start], part.Start)
 			switch {
 			case errors.Is(err, protocol.NotFound):
 				missingErr = err
-			case errors.Is(err, protocol.ChecksumMismatch):
+			case isDamage(err):
 			case err != nil:
-				return err
+				storeErr = err
 			case acceptsDamage:
 				supplied = supplied.Add(part)
 			default:
-				supplied = supplied.Union(damaged.Gaps(part))
+				intact = intact.Union(damaged.Gaps(part))
+				supplied = intact
 			}
 		}
-		return nil
 	}
 	for _, source := range objects {
-		if err := readParts(source, source.held, false); err != nil {
-			return nil, err
-		}
+		readParts(source, source.held, false)
+	}
+	for _, source := range objects {
+		readParts(source, source.failed, false)
 	}
 	// A salvaged range is listed last, and is the best copy of its batches.
 	for _, source := range slices.Backward(objects) {
-		if err := readParts(source, rangeset.Set{source.usable}, true); err != nil {
-			return nil, err
+		if source.Kind != layout.KindChunk {
+			readParts(source, rangeset.Set{source.usable}, true)
 		}
 	}
-	if supplied.Contains(bounds) {
-		return supplied, nil
+	if storeErr != nil {
+		return nil, nil, storeErr
 	}
-	return supplied, missingErr
+	if supplied.Contains(bounds) {
+		return supplied, intact, nil
+	}
+	return supplied, intact, missingErr
 }
 
 // readObject fills destination with the log bytes at offset. It returns the batches of a pack that depend on damage which
-// this read has met. If it fails with ChecksumMismatch, the object supplies nothing.
+// this read has met. If it fails, the object supplies nothing.
 func (r *Reader) readObject(entry object, destination []byte, offset uint64) (damaged rangeset.Set, err error) {
 	if entry.Kind == layout.KindPack {
 		return r.usePack(entry, func(opened *openPack) error { return opened.readLog(destination, offset) })
@@ -106,13 +141,11 @@ func (r *Reader) loadChunk(key layout.Key) ([]byte, error) {
 	cached.lock.Acquire(r.Runtime)
 	defer cached.lock.Release()
 	if cached.data != nil {
+		r.recordWholeRead(key, nil)
 		return cached.data, nil
 	}
 	data, err := r.Repository.ReadLogBytes(r.Context, key)
-	if errors.Is(err, protocol.ChecksumMismatch) {
-		r.recordDamage(key, objectDamage{isUnreadable: true, isInStore: true}, err)
-	}
-	if err == nil {
+	if r.recordWholeRead(key, err); err == nil {
 		cached.data = data
 	}
 	return cached.data, err
@@ -135,56 +168,4 @@ func (r *Reader) findCachedChunk(key layout.Key) *cachedChunk {
 	}
 	r.chunks = append(slices.Delete(r.chunks, 0, keptIndex), cached)
 	return cached
-}
-
-// VerifyHoldings is ListHoldings after a read of each chunk that no pack replaces. A chunk has no record of its verification.
-func (r *Reader) VerifyHoldings(log Log) (protocol.MirrorHoldings, error) {
-	for attempt := 1; ; attempt++ {
-		objects, err := r.listObjects(log, true)
-		if err != nil {
-			return protocol.MirrorHoldings{}, err
-		}
-		var verified rangeset.Set
-		var missingErr error
-		for _, listed := range slices.Backward(objects) {
-			if listed.Kind == layout.KindChunk && !verified.Contains(listed.usable) {
-				_, err = r.loadChunk(listed.Key)
-			}
-			switch {
-			case err == nil:
-				verified = verified.Union(listed.held)
-			case errors.Is(err, protocol.NotFound):
-				missingErr = err
-			case !repository.IsObjectFailure(err):
-				return protocol.MirrorHoldings{}, err
-			}
-			err = nil
-		}
-		if missingErr == nil || attempt == maxListingAttempts {
-			holdings, err := r.ListHoldings(log, nil)
-			return holdings, cmp.Or(missingErr, err)
-		}
-	}
-}
-
-// ListRecords returns the records that a salvaged range has of the batches in a prefix of bounds.
-func (r *Reader) ListRecords(log Log, bounds rangeset.Range) (protocol.RecordList, error) {
-	objects, err := r.listObjects(log, false)
-	for _, listed := range objects {
-		if listed.Kind != layout.KindSalvaged || listed.usable.Start > bounds.Start || listed.usable.End <= bounds.Start {
-			continue
-		}
-		salvaged, err := r.Repository.ReadSalvaged(r.Context, listed.Key)
-		if repository.IsObjectFailure(err) {
-			continue
-		}
-		list := protocol.RecordList{End: listed.usable.End, IsKnown: true}
-		for _, entry := range salvaged.Entries {
-			if entry.Location.Batch.Start >= bounds.Start {
-				list.Entries = append(list.Entries, entry)
-			}
-		}
-		return list, err
-	}
-	return protocol.RecordList{End: bounds.End}, err
 }

@@ -1,12 +1,9 @@
 // Package logreader reads the logs in a mirror by log offset, as the repair of a server and a restore need them.
-// It combines chunks, packs and salvaged ranges, and stops offering what it has found damaged.
+// It combines chunks, packs and salvaged ranges, and stops offering what it has found damaged or unreadable.
 package logreader
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +13,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -39,8 +35,10 @@ type Config struct {
 	Context    context.Context
 	Runtime    platform.Runtime
 	Repository *repository.Repository
-	// ReportDamage receives each object once that the store has damaged. It must not block.
+	// ReportDamage receives each object once that the store has damaged, or that is unreadable. It must not block.
 	ReportDamage func(key layout.Key, err error)
+	// AcceptUnreadable receives each unreadable object that stands in the way of a proof. It returns nil to give that up.
+	AcceptUnreadable func(key layout.Key, err error) error
 }
 
 // Reader is safe for concurrent use.
@@ -57,15 +55,6 @@ type Reader struct {
 	idlePacks []*openPack
 }
 
-// objectDamage is what reads have shown of one object.
-type objectDamage struct {
-	// batches depend on damaged bytes. If isUnreadable, the object supplies nothing at all.
-	batches      rangeset.Set
-	isUnreadable bool
-	// isInStore is false if the object may have been uploaded with that damage.
-	isInStore bool
-}
-
 // listing has the objects of one log. lock is held while they are listed, and the reader's mutex guards the other fields.
 type listing struct {
 	lock     platform.Lock
@@ -75,14 +64,17 @@ type listing struct {
 	lifetime time.Duration
 }
 
-// object is a chunk, a pack that has a record, or a salvaged range.
+// object is a chunk, a pack or a salvaged range.
 type object struct {
 	repository.Entry
 	// usable is the part of Range that the generation includes. held is the part of that without known damage.
 	usable rangeset.Range
 	held   rangeset.Set
-	// isIncomplete marks a pack that was uploaded with blocks that no server had.
-	isIncomplete bool
+	// hasRecord marks a pack that was read back, and isIncomplete one that was uploaded with blocks that no server had.
+	hasRecord, isIncomplete bool
+	// applyDamage sets damage, and moves what that affects from held to failed.
+	damage objectDamage
+	failed rangeset.Set
 }
 
 // New returns a reader that has listed nothing yet.
@@ -90,14 +82,15 @@ func New(config Config) *Reader {
 	return &Reader{Config: config, listings: map[Log]*listing{}, damage: map[layout.Key]objectDamage{}}
 }
 
-// listObjects returns the objects of log in the order of preference. If mustBeCurrent, their listing starts after the call.
+// listObjects returns the objects of log in the order of preference, without their damage. If mustBeCurrent, their
+// listing starts after the call. The caller must not modify the result.
 func (r *Reader) listObjects(log Log, mustBeCurrent bool) ([]object, error) {
 	cached, earlierCount := r.findListing(log)
 	findObjects := func() (objects []object, isUsable bool) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		isUsable = cached.number > earlierCount || !mustBeCurrent && r.Runtime.Now().Sub(cached.endTime).Abs() < cached.lifetime
-		return r.applyDamage(cached.objects), isUsable
+		return cached.objects, isUsable
 	}
 	if objects, isUsable := findObjects(); isUsable {
 		return objects, nil
@@ -116,7 +109,7 @@ func (r *Reader) listObjects(log Log, mustBeCurrent bool) ([]object, error) {
 	defer r.mutex.Unlock()
 	cached.objects, cached.number, cached.endTime = objects, number, r.Runtime.Now()
 	cached.lifetime = max(listingLifetime, listingLifetimeFactor*cached.endTime.Sub(startTime))
-	return r.applyDamage(objects), nil
+	return objects, nil
 }
 
 // findListing also returns the number of listings that have started.
@@ -132,114 +125,47 @@ func (r *Reader) findListing(log Log) (*listing, uint64) {
 	return r.listings[log], r.listingCount.Load()
 }
 
-// applyDamage needs the mutex. The caller must not modify the result.
-func (r *Reader) applyDamage(listed []object) (objects []object) {
-	if len(r.damage) == 0 {
-		return listed
-	}
-	for _, candidate := range listed {
-		if damage := r.damage[candidate.Key]; !damage.isUnreadable {
-			candidate.held = candidate.held.Subtract(damage.batches)
-			objects = append(objects, candidate)
-		}
-	}
-	return objects
-}
-
 // listStore lists the chunks first, because one is deleted only after its pack has a record.
-// A pack that has failed a read stays, since each read verifies and most of it may be intact.
+// A pack that has failed a read or lacks its record stays, since each read verifies and most of it may be intact.
 func (r *Reader) listStore(log Log) (objects []object, err error) {
-	affected, isIncomplete := map[layout.Key]rangeset.Set{}, map[layout.Key]bool{}
+	records := map[layout.Key]repository.Entry{}
 	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindVerified, layout.KindIncomplete, layout.KindPack, layout.KindSalvaged} {
 		entries, err := r.Repository.ListAll(r.Context, kind.LogPrefix(log.Chain, log.ID))
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range entries {
-			usable := entry.Range.Intersect(rangeset.Range{End: r.Repository.FindLogLimit(log.ID)})
-			damaged, hasRecord := affected[entry.Key]
+			listed := object{Entry: entry, usable: r.Repository.LimitRange(entry.Key)}
 			switch {
-			case usable.IsEmpty():
-			case kind == layout.KindVerified:
-				affected[entry.LocatePack()] = nil
-			case kind == layout.KindIncomplete:
-				var record layout.PackRecord
-				if err := r.Repository.ReadJSON(r.Context, entry.Key, &record); err == nil {
-					affected[entry.LocatePack()], isIncomplete[entry.LocatePack()] = record.AffectedBatches, true
-				} else if !repository.IsObjectFailure(err) {
+			case listed.usable.IsEmpty():
+				continue
+			case kind == layout.KindVerified || kind == layout.KindIncomplete:
+				records[entry.LocatePack()] = entry
+				continue
+			case kind != layout.KindSalvaged:
+				listed.held = rangeset.Set{listed.usable}
+			}
+			// A pack of another size than its record states is treated as one without a record.
+			if record, exists := records[entry.Key]; exists && record.Number == uint64(entry.SizeBytes) {
+				if err := r.applyRecord(&listed, record.Key); err != nil {
 					return nil, err
 				}
-			case kind == layout.KindSalvaged:
-				objects = append(objects, object{Entry: entry, usable: usable})
-			case kind == layout.KindChunk || hasRecord:
-				objects = append(objects, object{entry, usable, damaged.Gaps(usable), isIncomplete[entry.Key]})
 			}
+			objects = append(objects, listed)
 		}
 	}
 	return objects, nil
 }
 
-// recordDamage adds damage to what is known of the object key.
-func (r *Reader) recordDamage(key layout.Key, damage objectDamage, cause error) {
-	r.mutex.Lock()
-	known := r.damage[key]
-	r.damage[key] = objectDamage{known.batches.Union(damage.batches), known.isUnreadable || damage.isUnreadable, known.isInStore || damage.isInStore}
-	r.mutex.Unlock()
-	if damage.isInStore && !known.isInStore {
-		r.ReportDamage(key, cause)
-	}
-}
-
-// ListHoldings returns what the mirror has of log. It lacks all of suspected only by a listing that follows
-// the call. It holds a part only if a pack has one or a chunk was valid, since a failed upload leaves a chunk too.
-func (r *Reader) ListHoldings(log Log, suspected rangeset.Set) (protocol.MirrorHoldings, error) {
-	for mustBeCurrent := false; ; {
-		objects, err := r.listObjects(log, mustBeCurrent)
-		if err != nil {
-			return protocol.MirrorHoldings{}, err
-		}
-		var witness *object
-		for index := range objects {
-			if candidate := &objects[index]; len(candidate.held.Intersect(suspected)) > 0 && (witness == nil || candidate.Kind == layout.KindPack) {
-				witness = candidate
-			}
-		}
-		if witness != nil && witness.Kind == layout.KindChunk {
-			_, err = r.loadChunk(witness.Key)
-		}
-		switch {
-		case errors.Is(err, protocol.ChecksumMismatch):
-		case !mustBeCurrent && (errors.Is(err, protocol.NotFound) || witness == nil && len(suspected) > 0):
-			mustBeCurrent = true
-		default:
-			return collectHoldings(objects), err
+func (r *Reader) applyRecord(listed *object, recordKey layout.Key) error {
+	var record layout.PackRecord
+	if recordKey.Kind == layout.KindIncomplete {
+		if err := r.Repository.ReadJSON(r.Context, recordKey, &record); repository.IsObjectFailure(err) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 	}
-}
-
-func collectHoldings(objects []object) (holdings protocol.MirrorHoldings) {
-	var held, usable []rangeset.Range
-	for _, listed := range objects {
-		held, usable = append(held, listed.held...), append(usable, listed.usable)
-	}
-	holdings.Held = rangeset.Collect(held)
-	holdings.Damaged = rangeset.Collect(usable).Subtract(holdings.Held)
-	return holdings
-}
-
-// ListPacks returns the first packs that overlap ranges and can be copied whole.
-func (r *Reader) ListPacks(log Log, ranges rangeset.Set) (protocol.PackListResponse, error) {
-	objects, err := r.listObjects(log, false)
-	var packs []protocol.FileLocation
-	for _, listed := range objects {
-		if listed.Kind == layout.KindPack && listed.held.Contains(listed.Range) && slices.ContainsFunc(ranges, listed.Range.Overlaps) {
-			// A store takes any number of concurrent transfers.
-			packs = append(packs, protocol.FileLocation{Range: listed.Range, IsDiskFast: true})
-		}
-	}
-	slices.SortFunc(packs, func(a, b protocol.FileLocation) int {
-		return cmp.Or(cmp.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.Range.End, b.Range.End))
-	})
-	packs = slices.Compact(packs)
-	return protocol.PackListResponse{Packs: packs[:min(len(packs), protocol.MaxListedPacks)], HasPacks: true}, err
+	listed.hasRecord, listed.isIncomplete, listed.held = true, recordKey.Kind == layout.KindIncomplete, listed.held.Subtract(record.AffectedBatches)
+	return nil
 }

@@ -61,6 +61,14 @@ func (d *Directory) classifyError(err error) error {
 	return protocol.Errorf(protocol.Unavailable, "store %s: %v", d, err)
 }
 
+// classifyReadError is classifyError for a read of one file.
+func (d *Directory) classifyReadError(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, d.classifyError(err))
+	}
+	return d.classifyError(err)
+}
+
 // checkRoot tells a missing store, as after an unmount, from an empty one.
 func (d *Directory) checkRoot() error {
 	err := filesystem.RunDetached(d.detacher, func() error {
@@ -154,11 +162,11 @@ func (d *Directory) Get(ctx context.Context, key string, offset, lengthBytes int
 		if rootErr := d.checkRoot(); rootErr != nil {
 			return nil, rootErr
 		}
-		return nil, d.classifyError(err)
+		return nil, d.classifyReadError(err)
 	}
 	end, err := file.Size()
 	if err != nil {
-		return nil, d.classifyError(errors.Join(err, file.Close()))
+		return nil, d.classifyReadError(errors.Join(err, file.Close()))
 	}
 	if lengthBytes > 0 {
 		end = min(end, offset+lengthBytes)
@@ -192,11 +200,8 @@ func (r *directReader) Read(destination []byte) (int, error) {
 		if r.blocks != nil && start+int64(len(r.blocks.Bytes)) >= nextOffset {
 			err = r.ctx.Err()
 		}
-		if errors.Is(err, syscall.EIO) {
-			return 0, protocol.Errorf(protocol.ChecksumMismatch, "store %s: %v", r.store, err)
-		}
 		if err != nil {
-			return 0, r.store.classifyError(err)
+			return 0, r.store.classifyReadError(err)
 		}
 		r.unread, r.offset = r.blocks.Bytes[r.offset-start:nextOffset-start], nextOffset
 	}

@@ -21,6 +21,13 @@ func TestDirectoryNamesTheCauseOfAFailure(t *testing.T) {
 	}
 }
 
+func TestReadErrorProvesNoDamage(t *testing.T) {
+	actual := NewDirectory("/mirror").classifyReadError(fmt.Errorf("read: %w", syscall.EIO))
+	if !errors.Is(actual, ErrUnreadable) || protocol.ClassifyRead(actual) != protocol.ReadUnknown {
+		t.Errorf("error = %v, expected an unknown result that concerns one object", actual)
+	}
+}
+
 func TestHungCallIsAbandonedAndLaterDiscarded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		released, discarded := make(chan struct{}), make(chan struct{})

@@ -3,12 +3,17 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 )
 
 // progressTimeout is how long a call may transfer nothing before it fails.
 const progressTimeout = 30 * time.Second
+
+// ErrUnreadable accompanies protocol.Unavailable if the store works, but cannot return one object or a part of it.
+// That proves no damage: a network filesystem reports an outage as a disk reports a bad sector.
+var ErrUnreadable = errors.New("read error")
 
 // Object is an entry of a listing.
 type Object struct {
@@ -20,7 +25,7 @@ type Object struct {
 // Nothing relies on its consistency: a listing may be stale, and a stored object may be lost or damaged.
 //
 // An error has the code protocol.NotFound for a missing object, NoSpace for a full store, PermissionDenied
-// for refused credentials, InvalidArgument for a missing bucket or directory, and otherwise Unavailable.
+// for refused credentials, InvalidArgument for a missing bucket or directory, and otherwise Unavailable. See also ErrUnreadable.
 type Store interface {
 	// Put stores all of content under key, which is new. After an error the object may exist.
 	Put(ctx context.Context, key string, content io.Reader) error

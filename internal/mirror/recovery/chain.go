@@ -25,12 +25,24 @@ type Inspector struct {
 	repository *repository.Repository
 	logs       *logreader.Reader
 	warn       func(error)
+	losses     lossList
 }
 
 // NewInspector returns an inspector that calls warn, possibly concurrently, for each damaged object that it meets.
-func NewInspector(ctx context.Context, runtime platform.Runtime, source *repository.Repository, warn func(error)) *Inspector {
-	reportDamage := func(_ layout.Key, err error) { warn(err) }
-	return &Inspector{ctx, runtime, source, logreader.New(logreader.Config{Context: ctx, Runtime: runtime, Repository: source, ReportDamage: reportDamage}), warn}
+// Unless acceptsDataLoss, an inspection fails if its result lacks something that source may hold.
+func NewInspector(ctx context.Context, runtime platform.Runtime, source *repository.Repository, acceptsDataLoss bool, warn func(error)) *Inspector {
+	i := &Inspector{ctx: ctx, runtime: runtime, repository: source, warn: warn, losses: lossList{isAccepted: acceptsDataLoss}}
+	i.logs = logreader.New(logreader.Config{
+		Context: ctx, Runtime: runtime, Repository: source, ReportDamage: func(_ layout.Key, err error) { i.warnOfDamage(err) }, AcceptUnreadable: i.losses.addUnreadable,
+	})
+	return i
+}
+
+// warnOfDamage leaves an unreadable object to the list of losses, if it matters.
+func (i *Inspector) warnOfDamage(err error) {
+	if !repository.IsUnreadable(err) {
+		i.warn(err)
+	}
 }
 
 // runParallel returns the first error by index.
@@ -67,15 +79,20 @@ func (c *ChainContent) FindRecoveryPoint() (point protocol.LogPosition) {
 // InspectChain reads every chunk of history's sealed logs and of those in openEpochs, and trusts the records of the packs.
 func (i *Inspector) InspectChain(chain *cluster.Chain, history *cluster.History, openEpochs []uint64) (ChainContent, error) {
 	holdings, err := i.verifyLogs(chain.ID, history, openEpochs)
-	return describeContent(chain, history, openEpochs, holdings), err
+	return describeContent(chain, history, openEpochs, holdings), cmp.Or(err, i.losses.check())
 }
 
 // verifyLogs returns the holdings of epoch n at index n-1.
 func (i *Inspector) verifyLogs(chainID uint32, history *cluster.History, openEpochs []uint64) ([]protocol.MirrorHoldings, error) {
 	holdings := make([]protocol.MirrorHoldings, history.Length())
 	return holdings, i.runParallel(len(holdings), func(index int) (err error) {
-		if epoch := uint64(index + 1); history.FindSeal(epoch).Bytes > 0 || slices.Contains(openEpochs, epoch) {
-			holdings[index], err = i.logs.VerifyHoldings(logreader.Log{Chain: chainID, ID: history.FindID(epoch)})
+		epoch := uint64(index + 1)
+		length := history.FindSeal(epoch).Bytes
+		if slices.Contains(openEpochs, epoch) {
+			length = cluster.UnknownEnd
+		}
+		if length > 0 {
+			holdings[index], err = i.logs.VerifyHoldings(newLog(chainID, history.FindID(epoch)), length)
 		}
 		return err
 	})

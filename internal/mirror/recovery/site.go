@@ -70,11 +70,11 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID) (*Site, e
 			return nil, err
 		}
 	}
-	return site, nil
+	return site, i.losses.check()
 }
 
 // readNewestFirst passes the objects of kind to read, the highest number first, until that accepts one.
-// It returns the error of the first one that was damaged or missing if it accepts none.
+// If it accepts none, it returns the error of one that has failed.
 func (i *Inspector) readNewestFirst(kind layout.Kind, read func(layout.Key) (isAccepted bool, err error)) (damage, err error) {
 	entries, err := i.repository.ListAll(i.ctx, kind.Prefix())
 	if err != nil {
@@ -84,8 +84,8 @@ func (i *Inspector) readNewestFirst(kind layout.Kind, read func(layout.Key) (isA
 	for _, entry := range entries {
 		isAccepted, err := read(entry.Key)
 		if repository.IsObjectFailure(err) {
-			i.warn(err)
-			damage = cmp.Or(damage, err)
+			i.warnOfDamage(err)
+			damage = repository.SelectFailure(damage, err)
 		} else if isAccepted || err != nil {
 			return nil, err
 		}
@@ -94,10 +94,19 @@ func (i *Inspector) readNewestFirst(kind layout.Kind, read func(layout.Key) (isA
 }
 
 func (i *Inspector) readMap() (m *cluster.Map, err error) {
+	var unreadable []loss
 	damage, err := i.readNewestFirst(layout.KindMap, func(key layout.Key) (_ bool, err error) {
-		m, err = i.repository.ReadMap(i.ctx, key)
+		if m, err = i.repository.ReadMap(i.ctx, key); repository.IsUnreadable(err) {
+			unreadable = append(unreadable, loss{key, err})
+		}
 		return true, err
 	})
+	// A later map may have more chains, or revoke a token.
+	for _, later := range unreadable {
+		if m != nil && later.key.Number > m.Version {
+			err = cmp.Or(err, i.losses.addUnreadable(later.key, later.cause))
+		}
+	}
 	if err = cmp.Or(err, damage); err == nil && m == nil {
 		err = fmt.Errorf("%w: %w", protocol.Errorf(protocol.InvalidArgument, "%v cannot be restored", i.repository.Root), ErrNoMap)
 	}
@@ -162,12 +171,20 @@ func (i *Inspector) readHistory(chainID uint32, last cluster.EpochID) (*cluster.
 		if failures[index] == nil {
 			valid[entry.Log] = decoded[index]
 		} else {
-			damage[entry.Log] = failures[index]
-			i.warn(failures[index])
+			damage[entry.Log] = repository.SelectFailure(damage[entry.Log], failures[index])
+			i.warnOfDamage(failures[index])
 		}
 	}
 	if last == (cluster.EpochID{}) {
 		if last, err = i.selectLastEpoch(chainID, entries, valid); err != nil {
+			return nil, err
+		}
+		for index, entry := range entries {
+			if valid[entry.Log] == nil && entry.Log != last && repository.IsUnreadable(failures[index]) {
+				err = cmp.Or(err, i.losses.addUnreadable(entry.Key, failures[index]))
+			}
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -251,6 +268,9 @@ func (i *Inspector) CreateGeneration(site *Site) error {
 		return err
 	}
 	mirror.Generation = child.Root.Generation
+	if err := i.RecordLosses(child); err != nil {
+		return err
+	}
 	newKey := func(key layout.Key) layout.Key {
 		key.Attempt = i.runtime.Uint64()
 		return key

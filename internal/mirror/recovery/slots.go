@@ -96,7 +96,7 @@ func (i *Inspector) listSlotUses(site *Site, chainID uint32) (uses []slotUse, er
 func (i *Inspector) visitBatches(log logreader.Log, bounds rangeset.Range, visit func(*batch.Batch)) error {
 	for !bounds.IsEmpty() {
 		window := bounds.Intersect(rangeset.Range{End: bounds.Start + scanBytes})
-		data, _, err := i.logs.ReadLog(log, window)
+		data, _, err := i.logs.ReadLog(log, window, true)
 		if err != nil {
 			return err
 		}

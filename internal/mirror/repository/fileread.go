@@ -122,7 +122,7 @@ type fileReader struct {
 	// projections has the keys of the chain's projections by epoch number, and clusterMap may be nil.
 	projections map[uint64][]layout.Key
 	clusterMap  *cluster.Map
-	// failures has the objects that have failed since the last progress, and damage the error of a damaged one.
+	// failures has the objects that have failed since the last progress, and damage the error of a damaged or unreadable one.
 	failures map[layout.Key]bool
 	damage   error
 }
@@ -185,8 +185,8 @@ func (f *fileReader) recordFailure(key layout.Key, err error) error {
 		return err
 	}
 	f.failures[key] = true
-	if errors.Is(err, protocol.ChecksumMismatch) {
-		f.damage = err
+	if !errors.Is(err, protocol.NotFound) {
+		f.damage = SelectFailure(err, f.damage)
 		f.warn(err)
 	}
 	return nil

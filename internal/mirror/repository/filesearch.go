@@ -86,7 +86,7 @@ func (f *fileReader) searchPack(object Entry, visit func(entry record.Entry, pos
 			continue
 		}
 		entries, err := f.readRun(reader, object, run.Run)
-		isUnindexed := errors.Is(err, protocol.ChecksumMismatch)
+		isUnindexed := errors.Is(err, protocol.ChecksumMismatch) || IsUnreadable(err)
 		if isUnindexed {
 			entries = splitRun(run, f.unread)
 		} else if err != nil {

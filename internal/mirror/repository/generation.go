@@ -43,9 +43,9 @@ func FindLatestGeneration(ctx context.Context, store objectstore.Store, clusterI
 }
 
 // Open returns the repository of an existing generation, for reading. It fails with InvalidArgument if store
-// lacks that, and with PermissionDenied if none of keys decrypts any of its records.
+// lacks that, and with ErrWrongKey if none of keys decrypts any of its records.
 func Open(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root) (*Repository, error) {
-	r := &Repository{Root: root, store: store, identities: keys.listIdentities()}
+	r := newRepository(store, keys, root)
 	entries, err := r.listGenerationRecords(ctx)
 	if err != nil {
 		return nil, err
@@ -53,10 +53,37 @@ func Open(ctx context.Context, store objectstore.Store, keys Keys, root layout.R
 	return r, r.loadFirstRecord(ctx, entries)
 }
 
+// OpenLatest is Open that needs a key of the latest record that is not invalid. Retired keys miss the latest objects.
+func OpenLatest(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root) (*Repository, error) {
+	r := newRepository(store, keys, root)
+	entries, err := r.listGenerationRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, copies := range groupBySequence(entries) {
+		if err = r.loadFirstRecord(ctx, copies); protocol.ClassifyRead(err) != protocol.ReadInvalid {
+			break
+		}
+	}
+	return r, err
+}
+
+// groupBySequence returns the copies of each of records, the latest first.
+func groupBySequence(records []Entry) (groups [][]Entry) {
+	slices.SortStableFunc(records, func(a, b Entry) int { return cmp.Compare(b.Number, a.Number) })
+	for index, record := range records {
+		if index == 0 || record.Number != records[index-1].Number {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], record)
+	}
+	return groups
+}
+
 // OpenForUpload is Open that needs a key of the latest record, so that nothing is encrypted to retired keys.
 // It also needs the record that Initialize wrote for enableID, which no other store has.
 func OpenForUpload(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root, enableID uint64) (*Repository, error) {
-	r := &Repository{Root: root, store: store, identities: keys.listIdentities()}
+	r := newRepository(store, keys, root)
 	entries, err := r.listGenerationRecords(ctx)
 	if err != nil {
 		return nil, err
@@ -65,8 +92,7 @@ func OpenForUpload(ctx context.Context, store objectstore.Store, keys Keys, root
 		return nil, protocol.Errorf(protocol.InvalidArgument,
 			"store %s has a copy of %v, but is not the one that 'chainstore mirror enable' last named: check --store, or run that command with this one", store, root)
 	}
-	latest := entries[0].Number
-	return r, r.loadFirstRecord(ctx, slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Number < latest }))
+	return r, r.loadFirstRecord(ctx, groupBySequence(entries)[0])
 }
 
 // listGenerationRecords returns at least one record, the latest first.
@@ -81,19 +107,19 @@ func (r *Repository) listGenerationRecords(ctx context.Context) ([]Entry, error)
 	return entries, err
 }
 
-func (r *Repository) loadFirstRecord(ctx context.Context, entries []Entry) (failure error) {
-	for _, entry := range entries {
-		err := r.loadGeneration(ctx, entry.Key)
-		if !IsObjectFailure(err) {
-			return err
-		}
-		if isKeyMismatch(err) {
-			err = protocol.Errorf(protocol.PermissionDenied, "wrong key: no key in the key file decrypts %v in store %s", r.Root, r.store)
-		}
-		failure = cmp.Or(failure, err)
+func (r *Repository) loadFirstRecord(ctx context.Context, entries []Entry) error {
+	err := readAnyCopy(entries, func(key layout.Key) error { return r.loadGeneration(ctx, key) })
+	if errors.Is(err, ErrWrongKey) {
+		return &wrongKeyError{protocol.Errorf(protocol.PermissionDenied, "wrong key: no key in the key file decrypts record %d of %v in store %s", entries[0].Number, r.Root, r.store)}
 	}
-	return failure
+	return err
 }
+
+// wrongKeyError matches ErrWrongKey, and has a message of its own.
+type wrongKeyError struct{ cause error }
+
+func (e *wrongKeyError) Error() string   { return e.cause.Error() }
+func (e *wrongKeyError) Unwrap() []error { return []error{e.cause, ErrWrongKey} }
 
 func (r *Repository) loadGeneration(ctx context.Context, key layout.Key) error {
 	var generation layout.Generation
@@ -136,7 +162,8 @@ func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys,
 	if keys[0].String() == escrow[0].String() {
 		return protocol.Errorf(protocol.InvalidArgument, "the escrow key equals the agent's key, expected a second key")
 	}
-	r := &Repository{Root: root, store: store, identities: keys[:1].listIdentities(), recipients: []age.Recipient{keys[0].Recipient(), escrow[0].Recipient()}}
+	r := newRepository(store, keys[:1], root)
+	r.recipients = []age.Recipient{keys[0].Recipient(), escrow[0].Recipient()}
 	entries, err := r.ListAll(ctx, layout.KindGeneration.Prefix())
 	if err != nil {
 		return err
@@ -145,12 +172,12 @@ func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys,
 	for _, entry := range entries {
 		sequence = max(sequence, entry.Number+1)
 	}
-	// With other keys, the agent would take every earlier object for damaged. Only damaged records are replaced unread.
+	// With other keys, the agent would upload every earlier object again. Only damaged records are replaced unread.
 	if len(entries) > 0 {
 		previous, err := Open(ctx, store, keys, root)
 		if err == nil {
 			r.generation = previous.generation
-		} else if !IsObjectFailure(err) {
+		} else if protocol.ClassifyRead(err) != protocol.ReadInvalid {
 			return err
 		}
 	}

@@ -28,7 +28,7 @@ func (r *Repository) OpenPack(ctx context.Context, entry Entry) (reader pack.Rea
 	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, requestBytes: readAheadBytes}
 	content, sizeBytes, err := age.DecryptReaderAt(source, entry.SizeBytes, r.identities...)
 	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content, sizeBytes}}
-	return reader, sizeBytes, r.classifyReadError(entry.Key, source.err, err)
+	return reader, sizeBytes, r.classifyDecryptionError(ctx, entry.Key, source.err, err)
 }
 
 func (f *packFile) ReadAt(destination []byte, offset int64) (int, error) {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"filippo.io/age"
 
@@ -20,7 +21,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -38,6 +38,8 @@ type Repository struct {
 	// generation is the record from which recipients is taken.
 	generation    layout.Generation
 	generationKey layout.Key
+	// generationsWithOtherKeys has the numbers of those with a record that identities do not open.
+	generationsWithOtherKeys *sync.Map
 }
 
 // Entry is a listed object.
@@ -47,44 +49,12 @@ type Entry struct {
 	SizeBytes int64
 }
 
-// DamageError reports an object that the store returned with other bytes than it was given.
-// It matches protocol.ChecksumMismatch.
-type DamageError struct {
-	// Key includes the root.
-	Key   string
-	Cause error
-}
-
-func (e *DamageError) Error() string {
-	if isKeyMismatch(e) {
-		return fmt.Sprintf("none of the keys decrypts mirror object %s: it was written with another key, or is damaged", e.Key)
-	}
-	return fmt.Sprintf("mirror object %s is damaged: %v", e.Key, e.Cause)
-}
-
-func (e *DamageError) Unwrap() error { return protocol.ChecksumMismatch }
-
-func isKeyMismatch(err error) bool {
-	damage, isDamage := errors.AsType[*DamageError](err)
-	if !isDamage {
-		return false
-	}
-	_, isMismatch := errors.AsType[*age.NoIdentityMatchError](damage.Cause)
-	return isMismatch
-}
-
-// IsObjectFailure reports whether err concerns one object, which is missing or damaged, and not the store.
-func IsObjectFailure(err error) bool {
-	return errors.Is(err, protocol.NotFound) || errors.Is(err, protocol.ChecksumMismatch)
+func newRepository(store objectstore.Store, keys Keys, root layout.Root) *Repository {
+	return &Repository{Root: root, store: store, identities: keys.listIdentities(), generationsWithOtherKeys: &sync.Map{}}
 }
 
 func (r *Repository) locate(key layout.Key) string {
 	return r.formatPrefix(key.Ancestor) + key.String()
-}
-
-// NewDamageError returns a DamageError for the object key.
-func (r *Repository) NewDamageError(key layout.Key, cause error) error {
-	return &DamageError{r.locate(key), cause}
 }
 
 // List calls visit for each object below directory, which is a prefix from package layout. It skips foreign keys.
@@ -146,7 +116,7 @@ func (r *Repository) put(ctx context.Context, key layout.Key, content io.Reader)
 func (r *Repository) copyContent(ctx context.Context, key layout.Key, destination io.Writer) error {
 	body, err := r.store.Get(ctx, r.locate(key), 0, 0)
 	if err != nil {
-		return err
+		return r.classifyReadError(key, err, err)
 	}
 	defer body.Close()
 	source := &failureRecorder{Reader: body}
@@ -156,23 +126,7 @@ func (r *Repository) copyContent(ctx context.Context, key layout.Key, destinatio
 		defer data.Release()
 		_, err = io.CopyBuffer(destination, content, data.Bytes)
 	}
-	return r.classifyReadError(key, source.err, err)
-}
-
-// classifyReadError blames the object for err, unless the store has failed with storeErr.
-func (r *Repository) classifyReadError(key layout.Key, storeErr, err error) error {
-	_, hasCode := errors.AsType[protocol.Code](storeErr)
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(storeErr, protocol.ChecksumMismatch):
-		return r.NewDamageError(key, errors.New(protocol.AsError(storeErr).Message))
-	case hasCode:
-		return storeErr
-	case storeErr != nil:
-		return protocol.Errorf(protocol.Unavailable, "store %s: read %s: %v", r.store, r.locate(key), storeErr)
-	}
-	return r.NewDamageError(key, err)
+	return r.classifyDecryptionError(ctx, key, source.err, err)
 }
 
 var errMismatch = errors.New("its content differs from what was uploaded")

@@ -38,6 +38,8 @@ type Restore struct {
 	Warn func(error)
 	// IsPoweredOff is the operator's declaration that the old servers never run again with their data. A dry run needs none.
 	IsPoweredOff, IsDryRun bool
+	// AcceptsDataLoss gives up what the store may hold, and the restore cannot return.
+	AcceptsDataLoss bool
 }
 
 // ProbeServers returns what those of servers report that belong to the cluster of m.
@@ -161,10 +163,15 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 	if err != nil {
 		return nil, err
 	}
-	content, err := recovery.NewInspector(ctx, r.Runtime, source, r.Warn).InspectChain(chain, history, openEpochs)
+	inspector := recovery.NewInspector(ctx, r.Runtime, source, r.AcceptsDataLoss, r.Warn)
+	content, err := inspector.InspectChain(chain, history, openEpochs)
+	if err == nil && !r.IsDryRun {
+		err = inspector.RecordLosses(source)
+	}
 	if err != nil {
 		return nil, err
 	}
+	plan.describeAcceptedLosses(inspector)
 	for _, log := range content.OpenLogs {
 		plan.Next.Chains[chainID].AddGapLog(log)
 	}
@@ -231,6 +238,12 @@ func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cl
 	plan.Next.AssignServers(next, replacements...)
 	plan.addEffect("%s never join again, and chain %d continues on %s", strings.Join(listNames(chain.UsableServers()), ", "), chain.ID, strings.Join(listNames(replacements), ", "))
 	return recovery.ListOpenEpochs(history), nil
+}
+
+func (p *Plan) describeAcceptedLosses(inspector *recovery.Inspector) {
+	for _, loss := range inspector.ListAcceptedLosses() {
+		p.addEffect("warning: given up: %s", loss)
+	}
 }
 
 func (p *Plan) describeContent(chainID uint32, content recovery.ChainContent) {

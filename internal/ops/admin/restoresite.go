@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Site describes the site into which a cluster is restored.
@@ -52,6 +53,7 @@ func RestoreSite(ctx context.Context, r Restore, target Site) (*Plan, error) {
 		return nil, err
 	}
 	plan.describeSite(site)
+	plan.describeAcceptedLosses(inspector)
 	site.Map.Version += skippedVersionCount
 	for _, err := range []error{snapshot.checkAllStopped(oldServers), checkAuthorityIsNew(target.AuthorityTime, site.Histories), plan.assignServers(target.Servers)} {
 		if err != nil && !r.IsDryRun {
@@ -92,12 +94,12 @@ func (r *Restore) inspectSite(ctx context.Context, target Site) (*recovery.Inspe
 	for ; ; root.Generation-- {
 		var inspector *recovery.Inspector
 		var site *recovery.Site
-		source, err := repository.Open(ctx, r.Store, r.Keys, root)
+		source, err := r.openGeneration(ctx, root)
 		if err == nil {
-			inspector = recovery.NewInspector(ctx, r.Runtime, source, r.Warn)
+			inspector = recovery.NewInspector(ctx, r.Runtime, source, r.AcceptsDataLoss, r.Warn)
 			site, err = inspector.InspectSite(target.LastEpochs)
 		}
-		isIncomplete := errors.Is(err, recovery.ErrNoMap) || repository.IsObjectFailure(err)
+		isIncomplete := errors.Is(err, recovery.ErrNoMap) || protocol.ClassifyRead(err) == protocol.ReadInvalid
 		if !isIncomplete || target.Generation > 0 || root.Generation == 1 {
 			return inspector, site, err
 		}
@@ -107,6 +109,16 @@ func (r *Restore) inspectSite(ctx context.Context, target Site) (*recovery.Inspe
 		}
 		r.Warn(fmt.Errorf("%v has no data, and is skipped: %w", root, err))
 	}
+}
+
+// openGeneration needs the latest keys, to which the restored site goes on encrypting, unless the operator gives those up.
+func (r *Restore) openGeneration(ctx context.Context, root layout.Root) (*repository.Repository, error) {
+	source, err := repository.OpenLatest(ctx, r.Store, r.Keys, root)
+	if !errors.Is(err, repository.ErrWrongKey) || !r.AcceptsDataLoss {
+		return source, err
+	}
+	r.Warn(fmt.Errorf("%w; the restored site uses earlier keys until `chainstore mirror enable` names others", err))
+	return repository.Open(ctx, r.Store, r.Keys, root)
 }
 
 // checkAuthorityIsNew refuses an authority that is older than an epoch, since the old servers may then have its certificates.

@@ -208,13 +208,13 @@ func (r *Relay) Name() string { return "the mirror" }
 
 // ListHoldings implements repair.Source.
 func (r *Relay) ListHoldings(log cluster.EpochID) rangeset.Set {
-	holdings, _ := r.ReportHoldings(log) // A source that does not answer has nothing.
+	holdings, _ := r.ReportHoldings(log, nil) // A source that does not answer has nothing.
 	return holdings.Held
 }
 
 // ReportHoldings implements repair.SalvageSource.
-func (r *Relay) ReportHoldings(log cluster.EpochID) (protocol.MirrorHoldings, error) {
-	return decodeResult[protocol.MirrorHoldings](r.startTask(protocol.MirrorTask{Holdings: &protocol.MirrorHoldingsRequest{Log: log}}).Wait(repairTimeout))
+func (r *Relay) ReportHoldings(log cluster.EpochID, suspected rangeset.Set) (protocol.MirrorHoldings, error) {
+	return decodeResult[protocol.MirrorHoldings](r.startTask(protocol.MirrorTask{Holdings: &protocol.MirrorHoldingsRequest{Log: log, Suspected: suspected}}).Wait(repairTimeout))
 }
 
 // ListRecords implements repair.SalvageSource.

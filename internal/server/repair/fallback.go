@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -14,8 +15,9 @@ const downloadStallTimeout = 45 * time.Second
 // SalvageSource is a fallback that also has what is left of the ranges that were declared lost.
 type SalvageSource interface {
 	Source
-	// ReportHoldings is ListHoldings with the ranges of the source's damaged batches.
-	ReportHoldings(log cluster.EpochID) (protocol.MirrorHoldings, error)
+	// ReportHoldings is ListHoldings with the ranges of the source's damaged batches. It fails unless
+	// the source holds a part of suspected, or has proven that it has no more of them than it reports.
+	ReportHoldings(log cluster.EpochID, suspected rangeset.Set) (protocol.MirrorHoldings, error)
 	// ListRecords returns what the source knows of the records in a prefix of target.
 	ListRecords(target protocol.LogRange) (protocol.RecordList, error)
 }

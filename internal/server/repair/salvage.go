@@ -57,6 +57,8 @@ type salvageInput struct {
 	peerCount int
 	// fallbackHoldings is restricted to declared. It is empty unless a SalvageSource has answered.
 	fallbackHoldings protocol.MirrorHoldings
+	// isFallbackUnknown is true if the chain has a mirror, and no SalvageSource has answered.
+	isFallbackUnknown bool
 }
 
 // peerReport is restricted to salvageInput.unheld.
@@ -161,8 +163,11 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 		}
 	}
 	fallback := r.findSalvageSource()
+	unsalvaged := input.declared.Subtract(r.ListSalvaged(log))
+	input.isFallbackUnknown = len(unsalvaged) > 0 && snapshot.Map.Mirror != nil
 	if fallback != nil && len(input.declared) > 0 {
-		holdings, _ := fallback.ReportHoldings(log) // No proof rests on it.
+		holdings, err := fallback.ReportHoldings(log, unsalvaged)
+		input.isFallbackUnknown = input.isFallbackUnknown && err != nil
 		input.fallbackHoldings = protocol.MirrorHoldings{Held: holdings.Held.Intersect(input.declared), Damaged: holdings.Damaged.Intersect(input.declared)}
 	}
 	previous := r.findSalvageResult(log)
@@ -184,6 +189,10 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	r.saveSalvageResults()
 
 	result := a.run(view)
+	if input.isFallbackUnknown {
+		// The mirror may have records that no server has. A peer that has salvaged a range has heard it.
+		result.salvaged = result.salvaged.Subtract(unsalvaged.Subtract(a.listProven(nil)))
+	}
 	if input.local.Version == previous.version {
 		result.salvaged = result.salvaged.Union(r.ListSalvaged(log))
 	}
@@ -196,7 +205,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	if pending := input.declared.Subtract(result.salvaged).Subtract(r.Held(log)); len(pending) > 0 {
 		r.Logger.Warn("a range that was declared lost counts as missing until every server has answered with all its disks, and its intact blocks are copied",
 			"epoch", log.Number, "range", pending[0], "answering_peers", slices.Sorted(maps.Keys(input.reports)),
-			"failed_peers", slices.Sorted(maps.Keys(a.failedPeers)), "uncopied_bytes", a.listUncopied(result.damaged).Length(), "error", a.err)
+			"failed_peers", slices.Sorted(maps.Keys(a.failedPeers)), "uncopied_bytes", a.listUncopied(result.damaged).Length(), "is_mirror_silent", input.isFallbackUnknown, "error", a.err)
 	}
 }
 
@@ -333,11 +342,13 @@ func (a *salvageAttempt) listProven(examined rangeset.Set) (proven rangeset.Set)
 	return proven.Union(a.listExamined(examined)).Intersect(a.declared)
 }
 
-// recordFetchError ignores the refusal of a peer that has not indexed the range.
+// recordFetchError ignores the refusal of a peer that has not indexed the range, and the fallback's proof that it lacks that.
 func (a *salvageAttempt) recordFetchError(source Source, request protocol.FetchRequest, err error) {
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	isOffered := a.reports[source.Name()].listOffered().ContiguousEnd(request.Range.Start) > request.Range.Start
-	if request.Mode != protocol.FetchRaw || !isRefusal || refusal.Code == protocol.Overloaded || isOffered {
+	_, isPeer := a.reports[source.Name()]
+	isUnknown := !isPeer && protocol.ClassifyRead(err) == protocol.ReadUnknown
+	if request.Mode != protocol.FetchRaw || !isRefusal || refusal.Code == protocol.Overloaded || isOffered || isUnknown {
 		a.failedPeers[source.Name()] = true
 	}
 }

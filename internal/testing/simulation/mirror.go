@@ -434,7 +434,7 @@ func (s *simulation) repairDamagedMirror() error {
 	config, finished := s.newAgentConfig(operator), s.NewSignal()
 	var err error
 	operator.process.Go(func() {
-		_, err = agent.Verify(context.Background(), config, true, mirrorRecoveryTimeout)
+		_, err = agent.Verify(context.Background(), config, agent.Verification{ReadsPacks: true, Timeout: mirrorRecoveryTimeout})
 		finished.Notify()
 	})
 	if !finished.WaitFor(2*mirrorRecoveryTimeout) || err != nil {
