@@ -118,6 +118,24 @@ var _ = registerMutants([]mutant{
 	{"R35", "A range is salvaged while the mirror is silent", testID{"test/rules", "TestR35SalvageWaitsForTheMirror"}, []edit{
 		{"server/repair/salvage.go", "if input.isFallbackUnknown {", "if false {"},
 	}},
+	{"R34", "An abandoned read-only epoch is a rollback", testID{"test/rules", "TestR34AbandonedReadOnlyBranchIsNoRollback"}, []edit{
+		{"mirror/lineage/lineage.go", "projection != nil && !projection.IsWritable()", "false"},
+	}},
+	{"R36", "A restore ignores the other generations", testID{"test/rules", "TestR36RestoreReturnsWhatOnlyAnEarlierGenerationHolds"}, []edit{
+		{"mirror/repository/parent.go", "r.generation.Ancestors, r.otherGenerations)", "r.generation.Ancestors)"},
+	}},
+	{"R36", "A restore uses a generation that lacks epochs", testID{"test/rules", "TestR36RestoreNamesAnEarlierGenerationWithMoreEpochs"}, []edit{
+		{"mirror/recovery/site.go", "!isSelected && site.Checkpoint == nil", "false"},
+	}},
+	{"R36", "A restore ignores bytes beyond a final seal", testID{"test/rules", "TestR36RestoreRefusesBytesBeyondAFinalSeal"}, []edit{
+		{"mirror/recovery/omissions.go", "evidence.CheckSeal(chain, history, epoch)", "error(nil)"},
+	}},
+	{"R36", "A restore continues an abandoned one", testID{"test/rules", "TestR36RestoreSkipsAnAbandonedOne"}, []edit{
+		{"ops/admin/restoresource.go", "err != nil || site.HasRun", "true"},
+	}},
+	{"R28", "A repeated restore ends the epoch of its own servers", testID{"test/rules", "TestRepeatedRestoreOfAChainLeavesTheEpochOfItsSilentServers"}, []edit{
+		{"ops/admin/restore.go", "(runningErr != nil || isRepetition)", "runningErr != nil"},
+	}},
 	{"R28", "A restore needs no declaration", restoreDecisionTest, []edit{
 		{"ops/admin/restore.go", "r.IsPoweredOff || r.IsDryRun", "true"},
 	}},

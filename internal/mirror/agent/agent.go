@@ -94,8 +94,8 @@ func Run(ctx context.Context, config Config) error {
 }
 
 var (
-	errDisabled      = errors.New("the cluster has no mirror; see 'chainstore mirror enable --help'")
-	errMirrorChanged = errors.New("the cluster map has another mirror")
+	errDisabled        = errors.New("the cluster has no mirror; see 'chainstore mirror enable --help'")
+	errSessionOutdated = errors.New("the cluster has another mirror, or has abandoned a read-only epoch")
 )
 
 func checkAssignment(m *cluster.Map, name string) error {
@@ -191,7 +191,12 @@ func (s *session) open(ctx context.Context) (err error) {
 	if s.repository, err = repository.OpenForUpload(ctx, s.Store, s.Keys, root, s.mirror.EnableID); err != nil {
 		return err
 	}
-	s.logs = logreader.New(logreader.Config{Context: s.tasks.Context(), Runtime: s.Runtime, Repository: s.repository, ReportDamage: s.rejectObject, AcceptUnreadable: refuseUnreadable})
+	// Only the generation counts as coverage, but the servers get whatever the store holds of their logs.
+	allLogs, err := s.repository.IncludeOtherGenerations(ctx)
+	if err != nil {
+		return err
+	}
+	s.logs = logreader.New(logreader.Config{Context: s.tasks.Context(), Runtime: s.Runtime, Repository: allLogs, ReportDamage: s.rejectObject, AcceptUnreadable: refuseUnreadable})
 	if err := s.loadMetadata(ctx); err != nil {
 		return err
 	}
@@ -263,7 +268,7 @@ func (s *session) run(ctx context.Context) error {
 		var failure, rollback error
 		s.withMutex(func() { failure, rollback = s.failure, s.rollback })
 		switch {
-		case errors.Is(failure, errMirrorChanged) || !reflect.DeepEqual(s.getMap().Mirror, s.mirror):
+		case errors.Is(failure, errSessionOutdated) || !reflect.DeepEqual(s.getMap().Mirror, s.mirror):
 			return nil
 		case failure != nil:
 			return failure

@@ -75,9 +75,9 @@ func TestPollDetectsARollback(t *testing.T) {
 			}
 			c := newChain(s.tasks, 0, true)
 			c.evidence.AddKey(layout.Key{Kind: layout.KindChunk, Log: first.ID(), Range: rangeset.Range{End: 8192}})
-			c.evidence.AddKey(layout.Key{Kind: layout.KindProjection, Log: first.ID()})
+			c.evidence.AddProjection(first.ID(), nil)
 			if testCase.stored != nil {
-				c.evidence.AddKey(layout.Key{Kind: layout.KindProjection, Log: testCase.stored.ID()})
+				c.evidence.AddProjection(testCase.stored.ID(), nil)
 			}
 			s.chains = []*chain{c}
 			for range 2 {

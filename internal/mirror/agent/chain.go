@@ -235,7 +235,7 @@ func (s *session) checkUploadable() error {
 	defer s.mutex.Unlock()
 	// What follows a rotation must not be encrypted to the retired keys.
 	if !reflect.DeepEqual(s.clusterMap.Mirror, s.mirror) {
-		return errMirrorChanged
+		return errSessionOutdated
 	}
 	return cmp.Or(s.rollback, s.tasks.Context().Err())
 }

@@ -51,8 +51,15 @@ func (s *session) readObjects(ctx context.Context, c *chain, directory string, r
 func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObject, error) {
 	var earlierEpoch uint64
 	s.withMutex(func() { earlierEpoch = c.storedEpoch })
+	isValid := map[cluster.EpochID]bool{}
 	valid, damage, err := s.readObjects(ctx, c, layout.KindProjection.ChainPrefix(c.id), func(key layout.Key) error {
-		_, err := s.repository.ReadProjection(ctx, key)
+		projection, err := s.repository.ReadProjection(ctx, key)
+		if err == nil {
+			s.withMutex(func() {
+				isValid[key.Log], c.checkedHistory = true, nil
+				c.evidence.AddProjection(key.Log, projection)
+			})
+		}
 		return err
 	})
 	if err != nil {
@@ -60,6 +67,12 @@ func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObjec
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, damaged := range damage {
+		if !isValid[damaged.key.Log] {
+			c.evidence.AddProjection(damaged.key.Log, nil)
+			c.checkedHistory = nil
+		}
+	}
 	stored := map[uint64][]cluster.EpochID{}
 	for _, key := range valid {
 		stored[key.Log.Number] = append(stored[key.Log.Number], key.Log)

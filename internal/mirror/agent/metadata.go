@@ -97,7 +97,7 @@ func (s *session) storeProjections(c *chain, source *position) error {
 		}
 		s.withMutex(func() {
 			c.storedProjections[next] = append(c.storedProjections[next], projection.ID())
-			c.evidence.AddKey(key)
+			c.evidence.AddProjection(projection.ID(), projection)
 		})
 	}
 }

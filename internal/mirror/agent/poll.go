@@ -86,6 +86,11 @@ func (s *session) updatePosition(c *chain) error {
 	case epoch.Number > history.Length():
 		history, err = s.extendHistory(c, history, address, epoch)
 	}
+	// A new session forgets the polled epochs, and has only the mirror's evidence.
+	if latest := previous.history.Latest(); errors.Is(err, lineage.ErrNotContained) && answer.IsConfirmed && latest != nil && !latest.IsWritable() && !s.isRepair {
+		s.withMutex(func() { s.failure = errSessionOutdated })
+		return errSessionOutdated
+	}
 	// A waiver in the map excuses a seal.
 	if err == nil && mapErr == nil {
 		err = s.checkHistory(c, history)
@@ -131,7 +136,7 @@ func (s *session) adoptMap(m *cluster.Map) error {
 		s.clusterMap = m
 	case m.Mirror != nil && !reflect.DeepEqual(m.Mirror, s.mirror):
 		// The next session compares m with the generation that it names.
-		s.failure, err = errMirrorChanged, errMirrorChanged
+		s.failure, err = errSessionOutdated, errSessionOutdated
 	}
 	return err
 }

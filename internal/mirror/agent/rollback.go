@@ -18,14 +18,15 @@ import (
 // maxStaleMapCount polls may find a server with an older map, as after every change, before the registry is asked.
 const maxStaleMapCount = 2
 
-// listEvidence lists directory, which has projections or logs of c, and adds its keys to c.evidence.
+// listEvidence lists directory, which belongs to c, and adds the log ranges of its keys to c.evidence.
 func (s *session) listEvidence(ctx context.Context, c *chain, directory string) ([]repository.Entry, error) {
 	entries, err := s.repository.ListAll(ctx, directory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, entry := range entries {
-		entry.Range = s.repository.LimitRange(entry.Key)
-		c.evidence.AddKey(entry.Key)
+		if entry.Range = s.repository.LimitRange(entry.Key); !entry.Range.IsEmpty() {
+			c.evidence.AddKey(entry.Key)
+		}
 	}
 	c.checkedHistory = nil
 	return entries, err
@@ -48,10 +49,12 @@ func (s *session) checkHistory(c *chain, history *cluster.History) error {
 // checkAgainstStore precedes the upload of projection, which is in history. Another agent may have mirrored more than
 // this one knows of, so it lists the logs that projection seals finally, and the chain's epochs if listsEpochs.
 func (s *session) checkAgainstStore(c *chain, history *cluster.History, projection *cluster.Projection, listsEpochs bool) error {
-	var directories []string
 	if listsEpochs {
-		directories = append(directories, layout.KindProjection.ChainPrefix(c.id))
+		if err := s.loadForeignEpochs(c, history); err != nil {
+			return err
+		}
 	}
+	var directories []string
 	for _, seal := range projection.Seals {
 		// A chunk is deleted only after its pack exists.
 		if log := history.FindID(seal.Epoch); seal.IsFinal() {
@@ -68,6 +71,29 @@ func (s *session) checkAgainstStore(c *chain, history *cluster.History, projecti
 	err := c.evidence.CheckEpoch(c.id, projection.ID())
 	for _, seal := range projection.Seals {
 		err = cmp.Or(err, c.evidence.CheckSeal(&s.clusterMap.Chains[c.id], history, seal.Epoch))
+	}
+	return err
+}
+
+// loadForeignEpochs adds the stored projections of c that history lacks to its evidence.
+func (s *session) loadForeignEpochs(c *chain, history *cluster.History) error {
+	entries, err := s.repository.ListAll(s.tasks.Context(), layout.KindProjection.ChainPrefix(c.id))
+	for index := 0; err == nil && index < len(entries); index++ {
+		key, isLoaded := entries[index].Key, false
+		s.withMutex(func() { isLoaded = c.hasProjection(key.Log) })
+		if isLoaded || history.Contains(key.Log) {
+			continue
+		}
+		var projection *cluster.Projection
+		if projection, err = s.repository.ReadProjection(s.tasks.Context(), key); repository.IsObjectFailure(err) {
+			projection, err = nil, nil
+		}
+		if err == nil {
+			s.withMutex(func() {
+				c.evidence.AddProjection(key.Log, projection)
+				c.checkedHistory = nil
+			})
+		}
 	}
 	return err
 }
@@ -99,7 +125,7 @@ func (s *session) checkServerMap(c *chain, address string, version uint64) error
 	if err != nil {
 		return protocol.Errorf(protocol.Unavailable, "cluster map version %d may not contain the mirror's, and is not confirmed: %v", version, err)
 	}
-	if err := s.adoptMap(current); errors.Is(err, errMirrorChanged) {
+	if err := s.adoptMap(current); errors.Is(err, errSessionOutdated) {
 		return err
 	}
 	return s.recordIfRollback(checkMaps(current, known, listed, listedVersion), true)

@@ -141,6 +141,10 @@ func refuseUnreadable(_ layout.Key, cause error) error {
 
 // rejectObject stops counting an object that has failed a server's read, so that it is uploaded again. It does not block.
 func (s *session) rejectObject(key layout.Key, cause error) {
+	if !s.repository.Includes(key.Ancestor) {
+		s.Logger.Warn("an object of another generation has failed a read", "error", cause)
+		return
+	}
 	s.tasks.Go(func() {
 		var c *chain
 		s.withMutex(func() { c = s.chains[key.Chain] })

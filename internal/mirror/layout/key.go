@@ -27,9 +27,12 @@ type Root struct {
 	Generation uint32 `json:"generation"`
 }
 
+// ClusterPrefix returns the start of the keys of all generations of a cluster.
+func ClusterPrefix(clusterID string) string { return url.PathEscape(clusterID) + "/" }
+
 // Prefix returns the start of all keys of r.
 func (r Root) Prefix() string {
-	return fmt.Sprintf("%s/%08x/", url.PathEscape(r.ClusterID), r.Generation)
+	return fmt.Sprintf("%s%08x/", ClusterPrefix(r.ClusterID), r.Generation)
 }
 
 func (r Root) String() string {
@@ -86,7 +89,7 @@ type Key struct {
 	Range rangeset.Range
 	// Attempt is random, so that no upload overwrites another.
 	Attempt uint64
-	// Ancestor is zero, or the earlier generation that has the object. It is no part of String.
+	// Ancestor is zero, or the other generation that has the object. It is no part of String.
 	Ancestor uint32
 }
 

@@ -59,21 +59,29 @@ type Evidence struct {
 	logEnds map[cluster.EpochID]uint64
 }
 
-// AddKey records the key of a projection, or of an object with a log range.
-func (e *Evidence) AddKey(key layout.Key) {
-	if e.epochs == nil {
-		e.epochs, e.logEnds = map[uint64][]cluster.EpochID{}, map[cluster.EpochID]uint64{}
-	}
-	if key.Kind != layout.KindProjection {
-		e.logEnds[key.Log] = max(e.logEnds[key.Log], key.Range.End)
+// AddProjection records an epoch. projection is its content, or nil if that is unknown. A read-only
+// epoch is left out: it has no log, and a rebuild of the registry may abandon it without a loss.
+func (e *Evidence) AddProjection(id cluster.EpochID, projection *cluster.Projection) {
+	if projection != nil && !projection.IsWritable() {
 		return
 	}
-	if !slices.Contains(e.epochs[key.Log.Number], key.Log) {
-		e.epochs[key.Log.Number] = append(e.epochs[key.Log.Number], key.Log)
+	if e.epochs == nil {
+		e.epochs = map[uint64][]cluster.EpochID{}
 	}
-	if key.Log.Number > e.last.Number {
-		e.last = key.Log
+	if !slices.Contains(e.epochs[id.Number], id) {
+		e.epochs[id.Number] = append(e.epochs[id.Number], id)
 	}
+	if id.Number > e.last.Number {
+		e.last = id
+	}
+}
+
+// AddKey records the key of an object with a log range.
+func (e *Evidence) AddKey(key layout.Key) {
+	if e.logEnds == nil {
+		e.logEnds = map[cluster.EpochID]uint64{}
+	}
+	e.logEnds[key.Log] = max(e.logEnds[key.Log], key.Range.End)
 }
 
 // LastEpoch returns an epoch with the highest number, or zero.
@@ -100,6 +108,17 @@ func (e *Evidence) CheckSeal(chain *cluster.Chain, history *cluster.History, epo
 		return nil
 	}
 	return fmt.Errorf("%w: the log of epoch %d of chain %d has its final seal at %d bytes, but %d bytes in the mirror", ErrNotContained, epoch, chain.ID, seal.Bytes, mirroredEnd)
+}
+
+// CheckEpochs fails unless history, which is complete, has every epoch of e.
+func (e *Evidence) CheckEpochs(chainID uint32, history *cluster.History) (err error) {
+	if e.last.Number > history.Length() {
+		return fmt.Errorf("%w: chain %d is in epoch %d, but the mirror has epoch %v", ErrNotContained, chainID, history.Length(), e.last)
+	}
+	for epoch := uint64(1); epoch <= history.Length() && err == nil; epoch++ {
+		err = e.CheckEpoch(chainID, history.FindID(epoch))
+	}
+	return err
 }
 
 // CheckHistory is CheckEpoch and CheckSeal for every epoch of history.

@@ -4,12 +4,14 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/mirror/logreader"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -20,22 +22,24 @@ const requestConcurrency = 8
 
 // Inspector examines one generation.
 type Inspector struct {
-	ctx        context.Context
-	runtime    platform.Runtime
-	repository *repository.Repository
-	logs       *logreader.Reader
-	warn       func(error)
-	losses     lossList
+	ctx     context.Context
+	runtime platform.Runtime
+	// repository is the generation, and allLogs adds the logs of the others.
+	repository, allLogs *repository.Repository
+	logs                *logreader.Reader
+	warn                func(error)
+	losses              lossList
 }
 
 // NewInspector returns an inspector that calls warn, possibly concurrently, for each damaged object that it meets.
 // Unless acceptsDataLoss, an inspection fails if its result lacks something that source may hold.
-func NewInspector(ctx context.Context, runtime platform.Runtime, source *repository.Repository, acceptsDataLoss bool, warn func(error)) *Inspector {
-	i := &Inspector{ctx: ctx, runtime: runtime, repository: source, warn: warn, losses: lossList{isAccepted: acceptsDataLoss}}
+func NewInspector(ctx context.Context, runtime platform.Runtime, source *repository.Repository, acceptsDataLoss bool, warn func(error)) (*Inspector, error) {
+	allLogs, err := source.IncludeOtherGenerations(ctx)
+	i := &Inspector{ctx: ctx, runtime: runtime, repository: source, allLogs: allLogs, warn: warn, losses: lossList{isAccepted: acceptsDataLoss}}
 	i.logs = logreader.New(logreader.Config{
-		Context: ctx, Runtime: runtime, Repository: source, ReportDamage: func(_ layout.Key, err error) { i.warnOfDamage(err) }, AcceptUnreadable: i.losses.addUnreadable,
+		Context: ctx, Runtime: runtime, Repository: allLogs, ReportDamage: func(_ layout.Key, err error) { i.warnOfDamage(err) }, AcceptUnreadable: i.losses.addUnreadable,
 	})
-	return i
+	return i, err
 }
 
 // warnOfDamage leaves an unreadable object to the list of losses, if it matters.
@@ -76,8 +80,33 @@ func (c *ChainContent) FindRecoveryPoint() (point protocol.LogPosition) {
 	return point
 }
 
+// CheckEpochs refuses a history that lacks an epoch of the generation, as after a rebuild of the registry without the chain's servers.
+func (i *Inspector) CheckEpochs(chainID uint32, history *cluster.History) error {
+	stored, err := i.readProjections(chainID, history)
+	if err != nil {
+		return err
+	}
+	var evidence lineage.Evidence
+	for _, entry := range stored.entries {
+		if !history.Contains(entry.Log) {
+			evidence.AddProjection(entry.Log, stored.valid[entry.Log])
+		}
+	}
+	if err := evidence.CheckEpochs(chainID, history); err != nil {
+		return fmt.Errorf("refused: %w; a chain whose epochs the registry lacks can be restored only with its whole site, by --site", err)
+	}
+	return nil
+}
+
 // InspectChain reads every chunk of history's sealed logs and of those in openEpochs, and trusts the records of the packs.
 func (i *Inspector) InspectChain(chain *cluster.Chain, history *cluster.History, openEpochs []uint64) (ChainContent, error) {
+	cutLogs, err := i.listCutLogs(chain, history)
+	if err != nil {
+		return ChainContent{}, err
+	}
+	for _, cut := range cutLogs {
+		i.losses.add(fmt.Errorf("%w. The registry has that seal, so only --site restores those bytes", cut.cause))
+	}
 	holdings, err := i.verifyLogs(chain.ID, history, openEpochs)
 	return describeContent(chain, history, openEpochs, holdings), cmp.Or(err, i.losses.check())
 }

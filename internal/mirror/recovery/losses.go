@@ -24,7 +24,7 @@ type loss struct {
 	cause error
 }
 
-// lossList is the only way in which a restore gives up what is not proven invalid. It is safe for concurrent use.
+// lossList is the only way in which a restore gives up what is not proven invalid (R35, R36). It is safe for concurrent use.
 type lossList struct {
 	isAccepted bool
 
@@ -50,6 +50,13 @@ func (l *lossList) addUnreadable(key layout.Key, cause error) error {
 	return l.check()
 }
 
+// add records a loss that is no unreadable object. cause names the command that avoids it.
+func (l *lossList) add(cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.losses = append(l.losses, loss{cause: cause})
+}
+
 // describe returns a sorted line for each loss.
 func (l *lossList) describe() (lines []string) {
 	l.mutex.Lock()
@@ -67,8 +74,13 @@ func (l *lossList) check() error {
 	if len(lines) == 0 || l.isAccepted {
 		return nil
 	}
-	return fmt.Errorf("%w:\n%s\nFor an unreadable object, repair the store, or add every key that was ever in use to the key file. To give all this up, pass --accept-data-loss",
-		ErrWouldLoseData, strings.Join(lines[:min(len(lines), maxNamedLossCount)], "\n"))
+	lines = lines[:min(len(lines), maxNamedLossCount)]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.keys) > 0 {
+		lines = append(lines, "For an unreadable object, repair the store, or add every key that was ever in use to the key file.")
+	}
+	return fmt.Errorf("%w:\n%s\nTo give that up instead, pass --accept-data-loss", ErrWouldLoseData, strings.Join(lines, "\n"))
 }
 
 // ListAcceptedLosses describes what the last inspection has given up.

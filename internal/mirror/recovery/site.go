@@ -27,19 +27,24 @@ type Site struct {
 	Checkpoint *layout.Checkpoint
 	// Omissions describe what the mirror has, and the site leaves out.
 	Omissions []string
+	// HasRun is false if the generation is that of a restore whose servers have mirrored no epoch.
+	HasRun bool
 
+	// limits end the cut logs at their final seals.
+	limits []layout.LogLimit
 	// holdings is indexed by chain and then as the result of verifyLogs.
 	holdings [][]protocol.MirrorHoldings
 }
 
 // InspectSite reads all metadata and chunks. lastEpochs selects, by chain, the epoch with which a history ends.
 // Without that, a history that is forked or has a damaged projection before its end is an error.
-func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID) (*Site, error) {
+// If isSelected, an operator has named the generation, and so given up the histories of the others.
+func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelected bool) (*Site, error) {
 	stored, err := i.readMap()
 	if err != nil {
 		return nil, err
 	}
-	site := &Site{Map: stored.Next()}
+	site := &Site{Map: stored.Next(), HasRun: i.repository.FindParent() == 0}
 	for chainID := range lastEpochs {
 		if int(chainID) >= len(stored.Chains) {
 			return nil, protocol.Errorf(protocol.InvalidArgument, "--last-epoch names a chain that the mirror's map lacks, expected 0 to %d", len(stored.Chains)-1)
@@ -53,6 +58,13 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID) (*Site, e
 		if err != nil {
 			return nil, err
 		}
+		i.repository.DropExceededLimits(history)
+		i.allLogs.DropExceededLimits(history)
+		limits, err := i.checkSeals(&chain, history, lastEpochs[chain.ID].Number > 0)
+		if err != nil {
+			return nil, err
+		}
+		site.limits, site.HasRun = append(site.limits, limits...), site.HasRun || chain.Gap.FindLog(history.Length()) == nil
 		holdings, err := i.verifyLogs(chain.ID, history, ListOpenEpochs(history))
 		if err != nil {
 			return nil, err
@@ -62,7 +74,13 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID) (*Site, e
 	if site.Checkpoint, err = i.readCheckpoint(site.Histories); err != nil {
 		return nil, err
 	}
-	if err := i.reconcileChains(site, stored); err != nil {
+	for chainID, history := range site.Histories {
+		// A restore stores all epochs before its map.
+		if !isSelected && site.Checkpoint == nil && i.repository.FindParent() == 0 && lastEpochs[uint32(chainID)].Number == 0 {
+			err = cmp.Or(err, i.checkOtherGenerations(uint32(chainID), history))
+		}
+	}
+	if err := cmp.Or(err, i.checkChainCount(stored), i.reconcileChains(site, stored)); err != nil {
 		return nil, err
 	}
 	for index := range site.Map.Chains {
@@ -94,12 +112,23 @@ func (i *Inspector) readNewestFirst(kind layout.Kind, read func(layout.Key) (isA
 }
 
 func (i *Inspector) readMap() (m *cluster.Map, err error) {
+	isContinued, err := i.isContinuedByOldSite()
+	if err != nil {
+		return nil, err
+	}
 	var unreadable []loss
-	damage, err := i.readNewestFirst(layout.KindMap, func(key layout.Key) (_ bool, err error) {
-		if m, err = i.repository.ReadMap(i.ctx, key); repository.IsUnreadable(err) {
+	damage, err := i.readNewestFirst(layout.KindMap, func(key layout.Key) (bool, error) {
+		stored, err := i.repository.ReadMap(i.ctx, key)
+		isAbandoned := false
+		if repository.IsUnreadable(err) {
 			unreadable = append(unreadable, loss{key, err})
+		} else if err == nil && isContinued {
+			isAbandoned, err = i.isMapOfFirstSite(stored)
 		}
-		return true, err
+		if err == nil && !isAbandoned {
+			m = stored
+		}
+		return m != nil, err
 	})
 	// A later map may have more chains, or revoke a token.
 	for _, later := range unreadable {
@@ -111,6 +140,36 @@ func (i *Inspector) readMap() (m *cluster.Map, err error) {
 		err = fmt.Errorf("%w: %w", protocol.Errorf(protocol.InvalidArgument, "%v cannot be restored", i.repository.Root), ErrNoMap)
 	}
 	return m, err
+}
+
+// isContinuedByOldSite reports whether the generation is that of an abandoned restore, which v0.6 let the old site
+// continue. The old site's maps have lower versions than the restored one, and replace that.
+func (i *Inspector) isContinuedByOldSite() (bool, error) {
+	if i.repository.FindParent() == 0 {
+		return false, nil
+	}
+	entries, err := i.repository.ListAll(i.ctx, layout.KindMap.Prefix())
+	if err != nil {
+		return false, err
+	}
+	slices.SortStableFunc(entries, func(a, b repository.Entry) int { return cmp.Compare(a.Number, b.Number) })
+	for _, entry := range entries {
+		m, err := i.repository.ReadMap(i.ctx, entry.Key)
+		if err == nil {
+			isFirst, err := i.isMapOfFirstSite(m)
+			return !isFirst, err
+		} else if !repository.IsObjectFailure(err) {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func (i *Inspector) isMapOfFirstSite(m *cluster.Map) (bool, error) {
+	if m.Mirror == nil {
+		return false, nil
+	}
+	return i.repository.IsStartedBy(i.ctx, m.Mirror.EnableID)
 }
 
 func (i *Inspector) readRevocationLists(m *cluster.Map) (lists []*cluster.RevocationList, err error) {
@@ -151,79 +210,6 @@ func hasCheckpoint(histories []*cluster.History, checkpoint *layout.Checkpoint) 
 	return len(checkpoint.FirstRound) == len(checkpoint.SecondRound)
 }
 
-// readHistory returns the chain's projections through last, or through the only one without a successor if last is zero.
-func (i *Inspector) readHistory(chainID uint32, last cluster.EpochID) (*cluster.History, error) {
-	entries, err := i.repository.ListAll(i.ctx, layout.KindProjection.ChainPrefix(chainID))
-	if err != nil {
-		return nil, err
-	}
-	decoded, failures := make([]*cluster.Projection, len(entries)), make([]error, len(entries))
-	if err := i.runParallel(len(entries), func(index int) error {
-		if decoded[index], failures[index] = i.repository.ReadProjection(i.ctx, entries[index].Key); repository.IsObjectFailure(failures[index]) {
-			return nil
-		}
-		return failures[index]
-	}); err != nil {
-		return nil, err
-	}
-	valid, damage := map[cluster.EpochID]*cluster.Projection{}, map[cluster.EpochID]error{}
-	for index, entry := range entries {
-		if failures[index] == nil {
-			valid[entry.Log] = decoded[index]
-		} else {
-			damage[entry.Log] = repository.SelectFailure(damage[entry.Log], failures[index])
-			i.warnOfDamage(failures[index])
-		}
-	}
-	if last == (cluster.EpochID{}) {
-		if last, err = i.selectLastEpoch(chainID, entries, valid); err != nil {
-			return nil, err
-		}
-		for index, entry := range entries {
-			if valid[entry.Log] == nil && entry.Log != last && repository.IsUnreadable(failures[index]) {
-				err = cmp.Or(err, i.losses.addUnreadable(entry.Key, failures[index]))
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	var projections []*cluster.Projection
-	for id := last; id.Number > 0; id = valid[id].Parent {
-		if valid[id] == nil {
-			cause := cmp.Or[error](damage[id], protocol.Errorf(protocol.DataLost, "the mirror lacks it"))
-			return nil, fmt.Errorf("epoch %v of chain %d: %w; restore that object from an earlier version of the bucket, or give up this and all later epochs with --last-epoch", id, chainID, cause)
-		}
-		projections = append(projections, valid[id])
-	}
-	slices.Reverse(projections)
-	return new(cluster.History).Extend(projections)
-}
-
-// selectLastEpoch returns the highest epoch with a valid projection or data. A damaged projection without either is a failed upload.
-func (i *Inspector) selectLastEpoch(chainID uint32, entries []repository.Entry, valid map[cluster.EpochID]*cluster.Projection) (last cluster.EpochID, err error) {
-	byNumber := map[uint64]cluster.EpochID{}
-	for _, entry := range entries {
-		if valid[entry.Log] == nil {
-			holdings, err := i.logs.ListHoldings(newLog(chainID, entry.Log), nil)
-			if err != nil {
-				return last, err
-			}
-			if len(holdings.Held) == 0 {
-				continue
-			}
-		}
-		if other, exists := byNumber[entry.Log.Number]; exists && other != entry.Log {
-			return last, protocol.Errorf(protocol.InvalidArgument, "the history of chain %d is forked into the epochs %v and %v: select the last epoch of one branch, as in --last-epoch %[1]d=%[2]v",
-				chainID, other, entry.Log)
-		}
-		if byNumber[entry.Log.Number] = entry.Log; entry.Log.Number > last.Number {
-			last = entry.Log
-		}
-	}
-	return last, nil
-}
-
 // addGap sets the Gap of chain, and removes the declarations about the epoch numbers that the chain will use again.
 func (s *Site) addGap(chain *cluster.Chain) (err error) {
 	history := s.Histories[chain.ID]
@@ -255,7 +241,7 @@ func (s *Site) addGap(chain *cluster.Chain) (err error) {
 // CreateGeneration starts the child of the inspected generation, and stores the metadata of site in it. It sets
 // site.Map.Mirror. The map comes last, so an interrupted call leaves a generation that fails with ErrNoMap.
 func (i *Inspector) CreateGeneration(site *Site) error {
-	var limits []layout.LogLimit
+	limits := slices.Clone(site.limits)
 	for chainID, content := range site.Contents {
 		for _, log := range content.OpenLogs {
 			limits = append(limits, layout.LogLimit{Epoch: site.Histories[chainID].FindID(log.Epoch), Bytes: log.Length})

@@ -50,6 +50,9 @@ func (i *Inspector) reconcileChains(site *Site, stored *cluster.Map) error {
 			if isShortened = cause != ""; !isShortened {
 				continue
 			}
+			if history := site.Histories[chainID]; history.Latest().MapVersion > site.Map.ChainsVersion && len(site.holdings[chainID][history.Length()-1].Held) > 0 {
+				i.addMissingMap(stored, uint32(chainID))
+			}
 			uses[chainID] = slices.DeleteFunc(uses[chainID], func(use slotUse) bool {
 				return use.epoch > end.Epoch || use.epoch == end.Epoch && use.batchStart >= end.Offset
 			})

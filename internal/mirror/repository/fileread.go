@@ -209,9 +209,24 @@ func (f *fileReader) findProjection(number uint64, isExpected func(*cluster.Proj
 	return nil, nil
 }
 
-// findSuccessor returns the projection that follows log, or nil.
+// findSuccessor returns the projection that follows log, or nil. Of several, it prefers one that
+// leads to a writable epoch, since a rebuild of the registry may have abandoned a read-only branch.
 func (f *fileReader) findSuccessor(log cluster.EpochID) (*cluster.Projection, error) {
-	return f.findProjection(log.Number+1, func(projection *cluster.Projection) bool { return projection.Parent == log })
+	keys := f.projections[log.Number+1]
+	isForked := slices.ContainsFunc(keys, func(key layout.Key) bool { return key.Log != keys[0].Log })
+	var first *cluster.Projection
+	var branchErr error
+	selected, err := f.findProjection(log.Number+1, func(projection *cluster.Projection) bool {
+		if projection.Parent != log {
+			return false
+		}
+		first = cmp.Or(first, projection)
+		for isForked && branchErr == nil && projection != nil && !projection.IsWritable() {
+			projection, branchErr = f.findSuccessor(projection.ID())
+		}
+		return projection != nil
+	})
+	return cmp.Or(selected, first), cmp.Or(err, branchErr)
 }
 
 // findFinalLength returns the final seal of the log of epoch, starting at its successor next. Without one, all mirrored bytes count.

@@ -13,35 +13,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// ListRoots returns the generations in store, the newest first.
-func ListRoots(ctx context.Context, store objectstore.Store) (roots []layout.Root, err error) {
-	clusters, err := store.ListDirectories(ctx, "")
-	for index := 0; err == nil && index < len(clusters); index++ {
-		var generations []string
-		generations, err = store.ListDirectories(ctx, clusters[index])
-		for _, directory := range generations {
-			if root, isValid := layout.ParseRoot(directory); isValid {
-				roots = append(roots, root)
-			}
-		}
-	}
-	slices.SortStableFunc(roots, func(a, b layout.Root) int { return cmp.Compare(b.Generation, a.Generation) })
-	return roots, err
-}
-
-// FindLatestGeneration returns the highest generation of a cluster in store, or 0. It refuses the store of another cluster.
-func FindLatestGeneration(ctx context.Context, store objectstore.Store, clusterID string) (uint32, error) {
-	roots, err := ListRoots(ctx, store)
-	if err != nil || len(roots) == 0 {
-		return 0, err
-	}
-	if index := slices.IndexFunc(roots, func(root layout.Root) bool { return root.ClusterID == clusterID }); index >= 0 {
-		return roots[index].Generation, nil
-	}
-	return 0, protocol.Errorf(protocol.InvalidArgument, "store %s holds the mirror of cluster %s, not that of %s: use another bucket, prefix or directory",
-		store, roots[0].ClusterID, clusterID)
-}
-
 // Open returns the repository of an existing generation, for reading. It fails with InvalidArgument if store
 // lacks that, and with ErrWrongKey if none of keys decrypts any of its records.
 func Open(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root) (*Repository, error) {
@@ -88,11 +59,21 @@ func OpenForUpload(ctx context.Context, store objectstore.Store, keys Keys, root
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Attempt-enableID < generationCopyCount }) {
+	if !slices.ContainsFunc(entries, func(entry Entry) bool { return isRecordOf(entry, enableID) }) {
 		return nil, protocol.Errorf(protocol.InvalidArgument,
 			"store %s has a copy of %v, but is not the one that 'chainstore mirror enable' last named: check --store, or run that command with this one", store, root)
 	}
 	return r, r.loadFirstRecord(ctx, groupBySequence(entries)[0])
+}
+
+func isRecordOf(record Entry, enableID uint64) bool {
+	return record.Attempt-enableID < generationCopyCount
+}
+
+// IsStartedBy reports whether the command that drew enableID has written the generation's first record.
+func (r *Repository) IsStartedBy(ctx context.Context, enableID uint64) (bool, error) {
+	entries, err := r.listGenerationRecords(ctx)
+	return slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Number == 1 && isRecordOf(entry, enableID) }), err
 }
 
 // listGenerationRecords returns at least one record, the latest first.
@@ -145,9 +126,9 @@ func (r *Repository) CheckGeneration(ctx context.Context) error {
 
 // CheckCurrent fails if the store has a later generation of the cluster.
 func (r *Repository) CheckCurrent(ctx context.Context) error {
-	latest, err := FindLatestGeneration(ctx, r.store, r.Root.ClusterID)
-	if err == nil && latest > r.Root.Generation {
-		return protocol.Errorf(protocol.InvalidArgument, "%v is superseded by generation %d in store %s", r.Root, latest, r.store)
+	later, err := listLaterGenerations(ctx, r.store, r.Root)
+	if err == nil && len(later) > 0 {
+		return protocol.Errorf(protocol.InvalidArgument, "%v is superseded by generation %d in store %s", r.Root, later[0].Generation, r.store)
 	}
 	return err
 }

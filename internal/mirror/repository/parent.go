@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
-	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 )
 
 // listGenerations returns the generations that have objects below directory. An inherited one is not zero.
@@ -20,7 +19,7 @@ func (r *Repository) listGenerations(directory string) []uint32 {
 	if !layout.Kind(kind).IsInherited() {
 		return []uint32{0}
 	}
-	return append([]uint32{0}, r.generation.Ancestors...)
+	return slices.Concat([]uint32{0}, r.generation.Ancestors, r.otherGenerations)
 }
 
 func (r *Repository) formatPrefix(inheritedGeneration uint32) string {
@@ -54,10 +53,55 @@ func (r *Repository) FindParent() uint32 {
 	return r.generation.Ancestors[0]
 }
 
-// HasLogData reports whether root has a chunk or a pack of its own.
-func HasLogData(ctx context.Context, store objectstore.Store, root layout.Root) (bool, error) {
-	directories, err := store.ListDirectories(ctx, root.Prefix())
-	return slices.Contains(directories, root.Prefix()+layout.KindChunk.Prefix()) || slices.Contains(directories, root.Prefix()+layout.KindPack.Prefix()), err
+// IncludeOtherGenerations returns a view of r that also lists the logs of the store's other generations (R36). A log is
+// named by its epoch's checksum and written by one process, so its bytes are the same in each. They say nothing about its length.
+func (r *Repository) IncludeOtherGenerations(ctx context.Context) (*Repository, error) {
+	roots, err := ListGenerations(ctx, r.store, r.Root.ClusterID)
+	view := *r
+	view.otherGenerations = nil
+	for _, root := range roots {
+		if !r.Includes(root.Generation) {
+			view.otherGenerations = append(view.otherGenerations, root.Generation)
+		}
+	}
+	return &view, err
+}
+
+// Includes reports whether generation is 0, that of r, or an ancestor.
+func (r *Repository) Includes(generation uint32) bool {
+	return generation == 0 || generation == r.Root.Generation || slices.Contains(r.generation.Ancestors, generation)
+}
+
+// ListOtherEpochs returns, for each earlier generation that IncludeOtherGenerations has added, the keys of a chain's projections.
+func (r *Repository) ListOtherEpochs(ctx context.Context, chainID uint32) (epochs [][]Entry, err error) {
+	for _, generation := range r.otherGenerations {
+		if generation > r.Root.Generation {
+			continue
+		}
+		other := newRepository(r.store, nil, layout.Root{ClusterID: r.Root.ClusterID, Generation: generation})
+		entries, err := other.ListAll(ctx, layout.KindProjection.ChainPrefix(chainID))
+		if err != nil {
+			return nil, err
+		}
+		for index := range entries {
+			entries[index].Ancestor = generation
+		}
+		epochs = append(epochs, entries)
+	}
+	return epochs, nil
+}
+
+// DropExceededLimits removes the limits that a seal of history exceeds. They are those of an abandoned restore,
+// whose generation v0.6 let the old site continue. No other call may be in progress.
+func (r *Repository) DropExceededLimits(history *cluster.History) {
+	r.generation.LogLimits = slices.DeleteFunc(slices.Clone(r.generation.LogLimits), func(limit layout.LogLimit) bool {
+		return history.Contains(limit.Epoch) && history.FindSeal(limit.Epoch.Number).Bytes > limit.Bytes
+	})
+}
+
+// UseRecipients makes r and its children encrypt to the keys of source. No other call may be in progress.
+func (r *Repository) UseRecipients(source *Repository) {
+	r.recipients, r.generation.AgentRecipient, r.generation.EscrowRecipient = source.recipients, source.generation.AgentRecipient, source.generation.EscrowRecipient
 }
 
 // CreateChild starts the generation after the store's latest, which inherits the logs of r up to limits, and has the
@@ -67,10 +111,13 @@ func (r *Repository) CreateChild(ctx context.Context, limits []layout.LogLimit, 
 	if err != nil {
 		return nil, err
 	}
+	kept := slices.DeleteFunc(slices.Clone(r.generation.LogLimits), func(earlier layout.LogLimit) bool {
+		return slices.ContainsFunc(limits, func(limit layout.LogLimit) bool { return limit.Epoch == earlier.Epoch && limit.Bytes >= earlier.Bytes })
+	})
 	child := *r
 	child.Root.Generation = max(latest, r.Root.Generation) + 1
-	child.generation.Root = child.Root
+	child.generation.Root, child.otherGenerations = child.Root, nil
 	child.generation.Ancestors = slices.Concat([]uint32{r.Root.Generation}, r.generation.Ancestors)
-	child.generation.LogLimits = slices.Concat(r.generation.LogLimits, limits)
+	child.generation.LogLimits = slices.Concat(kept, limits)
 	return &child, child.writeGenerationRecords(ctx, 1, enableID)
 }

@@ -38,6 +38,8 @@ type Repository struct {
 	// generation is the record from which recipients is taken.
 	generation    layout.Generation
 	generationKey layout.Key
+	// otherGenerations supply logs besides the generation and its ancestors. See IncludeOtherGenerations.
+	otherGenerations []uint32
 	// generationsWithOtherKeys has the numbers of those with a record that identities do not open.
 	generationsWithOtherKeys *sync.Map
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -229,6 +230,42 @@ func TestRotationKeepsEarlierObjectsReadable(t *testing.T) {
 	if err := f.repository.ReadJSON(ctx, key, new(int)); err == nil {
 		t.Error("the earlier key decrypts a new object")
 	}
+}
+
+// refusingStore has a further directory, which it refuses to list.
+type refusingStore struct{ objectstore.Store }
+
+func (s refusingStore) ListDirectories(ctx context.Context, directory string) ([]string, error) {
+	if directory == "#recycle/" {
+		return nil, protocol.Errorf(protocol.PermissionDenied, "the store refuses access")
+	}
+	directories, err := s.Store.ListDirectories(ctx, directory)
+	if directory == "" {
+		directories = append(directories, "#recycle/")
+	}
+	return directories, err
+}
+
+func TestForeignAndEmptyDirectoriesAreNoGenerations(t *testing.T) {
+	ctx, directory, root := t.Context(), t.TempDir(), layout.Root{ClusterID: "lab", Generation: 1}
+	store := refusingStore{objectstore.NewDirectory(directory)}
+	if _, err := repository.ListRoots(ctx, store); !errors.Is(err, protocol.PermissionDenied) {
+		t.Errorf("ListRoots of a store without a readable generation = %v, expected the refusal", err)
+	}
+	if latest, err := repository.FindLatestGeneration(ctx, store, root.ClusterID); latest != 0 || err != nil {
+		t.Errorf("latest generation of a new store = %d, %v; expected 0", latest, err)
+	}
+	keys, _ := generateKeys(t)
+	escrow, _ := generateKeys(t)
+	testutil.RequireNoError(t, repository.Initialize(ctx, store, keys, escrow, root, 0))
+	// The first write of a restore has failed.
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(directory, "lab", "00000002", "generation"), 0o700))
+	if roots, err := repository.ListRoots(ctx, store); err != nil || len(roots) != 1 || roots[0] != root {
+		t.Errorf("roots = %v, %v; expected %v", roots, err, root)
+	}
+	source, err := repository.Open(ctx, store, keys, root)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, source.CheckCurrent(ctx))
 }
 
 func TestOpenRefusesALaterFormat(t *testing.T) {

@@ -143,7 +143,11 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 	if err != nil {
 		return nil, err
 	}
-	if err := checkHistoryIsCurrent(ctx, source, chainID, history); err != nil {
+	inspector, err := recovery.NewInspector(ctx, r.Runtime, source, r.AcceptsDataLoss, r.Warn)
+	if err == nil {
+		err = inspector.CheckEpochs(chainID, history)
+	}
+	if err != nil {
 		return nil, err
 	}
 	chain := &m.Chains[chainID]
@@ -163,7 +167,6 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 	if err != nil {
 		return nil, err
 	}
-	inspector := recovery.NewInspector(ctx, r.Runtime, source, r.AcceptsDataLoss, r.Warn)
 	content, err := inspector.InspectChain(chain, history, openEpochs)
 	if err == nil && !r.IsDryRun {
 		err = inspector.RecordLosses(source)
@@ -184,17 +187,6 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 	return plan, err
 }
 
-// checkHistoryIsCurrent refuses a registry that has lost epochs of the chain, as in a rebuild without its servers.
-func checkHistoryIsCurrent(ctx context.Context, source *repository.Repository, chainID uint32, history *cluster.History) error {
-	entries, err := source.ListAll(ctx, layout.KindProjection.ChainPrefix(chainID))
-	for _, entry := range entries {
-		if !history.Contains(entry.Log) {
-			return refusef("the mirror has epoch %v of chain %d, which the registry lacks; a chain whose epochs were lost in a rebuild of the registry can be restored only with its whole site", entry.Log, chainID)
-		}
-	}
-	return err
-}
-
 // planChainServers replaces the servers of chain in plan, and returns the epochs whose logs have lost their end.
 // isRepetition means that the operator has named replacements which the chain already has.
 func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cluster.History, replacements []cluster.Server, isRepetition bool) (openEpochs []uint64, err error) {
@@ -206,7 +198,8 @@ func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cl
 		return nil, err
 	}
 	runningErr := s.checkAllStopped(chain.UsableServers())
-	if len(replacements) == 0 && runningErr != nil {
+	// The declaration of a repeated command is about the servers that it has replaced. The silence of the new ones shows nothing.
+	if len(replacements) == 0 && (runningErr != nil || isRepetition) {
 		// Servers that run know whether they are reinstalled, and have then left the end of an epoch to a waiver.
 		for _, open := range seal.ListOpenSeals(history) {
 			if chain.IsGapOpen(open.Epoch) || !open.IsFinal() && chain.NeedsWaiver(open, history.Find(open.Epoch)) {
@@ -215,6 +208,9 @@ func (s Snapshot) planChainServers(plan *Plan, chain *cluster.Chain, history *cl
 		}
 		// The restore of a chain that had no epoch yet leaves no gap.
 		isRestored := isRepetition && chain.Gap == nil && len(chain.Servers)-len(chain.UsableServers()) >= cluster.ReplicaCount
+		if len(openEpochs) == 0 && !isRestored && runningErr == nil {
+			return nil, refusef("the named servers are already those of chain %d, and do not answer: start them or, if they are destroyed, name others or none", chain.ID)
+		}
 		if len(openEpochs) == 0 && !isRestored {
 			return nil, fmt.Errorf("%w. If every server of chain %d is reinstalled, repeat the command once `chainstore status` names the lost epoch", runningErr, chain.ID)
 		}

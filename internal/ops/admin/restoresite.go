@@ -1,21 +1,16 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/recovery"
-	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/registry"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Site describes the site into which a cluster is restored.
@@ -43,7 +38,7 @@ func RestoreSite(ctx context.Context, r Restore, target Site) (*Plan, error) {
 			return describeUsedRegistry(current, err)
 		}
 	}
-	inspector, site, err := r.inspectSite(ctx, target)
+	inspector, site, err := r.selectSource(ctx, target)
 	if err != nil {
 		return nil, err
 	}
@@ -80,45 +75,6 @@ func describeUsedRegistry(current *cluster.Map, err error) (*Plan, error) {
 		return nil, refusef("the registry holds cluster map version %d, expected an empty one: use --chain for a cluster that still has its registry", current.Version)
 	}
 	return &Plan{Effects: []string{fmt.Sprintf("the registry holds the restored cluster map version %d; another restore needs an empty one", current.Version)}}, nil
-}
-
-func (r *Restore) inspectSite(ctx context.Context, target Site) (*recovery.Inspector, *recovery.Site, error) {
-	root := layout.Root{ClusterID: target.ClusterID, Generation: target.Generation}
-	if root.Generation == 0 {
-		latest, err := repository.FindLatestGeneration(ctx, r.Store, target.ClusterID)
-		if err != nil {
-			return nil, nil, err
-		}
-		root.Generation = max(latest, 1)
-	}
-	for ; ; root.Generation-- {
-		var inspector *recovery.Inspector
-		var site *recovery.Site
-		source, err := r.openGeneration(ctx, root)
-		if err == nil {
-			inspector = recovery.NewInspector(ctx, r.Runtime, source, r.AcceptsDataLoss, r.Warn)
-			site, err = inspector.InspectSite(target.LastEpochs)
-		}
-		isIncomplete := errors.Is(err, recovery.ErrNoMap) || protocol.ClassifyRead(err) == protocol.ReadInvalid
-		if !isIncomplete || target.Generation > 0 || root.Generation == 1 {
-			return inspector, site, err
-		}
-		// An interrupted restore leaves such a generation.
-		if hasLogData, listErr := repository.HasLogData(ctx, r.Store, root); hasLogData || listErr != nil {
-			return nil, nil, cmp.Or(listErr, err)
-		}
-		r.Warn(fmt.Errorf("%v has no data, and is skipped: %w", root, err))
-	}
-}
-
-// openGeneration needs the latest keys, to which the restored site goes on encrypting, unless the operator gives those up.
-func (r *Restore) openGeneration(ctx context.Context, root layout.Root) (*repository.Repository, error) {
-	source, err := repository.OpenLatest(ctx, r.Store, r.Keys, root)
-	if !errors.Is(err, repository.ErrWrongKey) || !r.AcceptsDataLoss {
-		return source, err
-	}
-	r.Warn(fmt.Errorf("%w; the restored site uses earlier keys until `chainstore mirror enable` names others", err))
-	return repository.Open(ctx, r.Store, r.Keys, root)
 }
 
 // checkAuthorityIsNew refuses an authority that is older than an epoch, since the old servers may then have its certificates.

@@ -1,0 +1,94 @@
+package recovery
+
+// This file finds what the store holds of a history, and a restore would leave out (R36).
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+)
+
+// cutLog has bytes beyond its final seal, which a rolled-back chain has set.
+type cutLog struct {
+	epoch uint64
+	cause error
+}
+
+// visitLogObjects visits the chunks, packs and salvaged ranges that the generation includes of a chain.
+func (i *Inspector) visitLogObjects(chainID uint32, visit func(layout.Key)) error {
+	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindPack, layout.KindSalvaged} {
+		if err := i.repository.List(i.ctx, kind.ChainPrefix(chainID), func(entry repository.Entry) {
+			if entry.Range = i.repository.LimitRange(entry.Key); !entry.Range.IsEmpty() {
+				visit(entry.Key)
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listCutLogs ignores the other generations: an operator has accepted that loss by starting or selecting this one.
+func (i *Inspector) listCutLogs(chain *cluster.Chain, history *cluster.History) (cutLogs []cutLog, err error) {
+	var evidence lineage.Evidence
+	if err := i.visitLogObjects(chain.ID, evidence.AddKey); err != nil {
+		return nil, err
+	}
+	for epoch := uint64(1); epoch <= history.Length(); epoch++ {
+		if err := evidence.CheckSeal(chain, history, epoch); err != nil {
+			cutLogs = append(cutLogs, cutLog{epoch, err})
+		}
+	}
+	return cutLogs, nil
+}
+
+// checkSeals adds the cut logs of history to the losses, unless an operator has selected its end, and returns a limit for each.
+func (i *Inspector) checkSeals(chain *cluster.Chain, history *cluster.History, isEndSelected bool) (limits []layout.LogLimit, err error) {
+	cutLogs, err := i.listCutLogs(chain, history)
+	for _, cut := range cutLogs {
+		limits = append(limits, layout.LogLimit{Epoch: history.FindID(cut.epoch), Bytes: history.FindSeal(cut.epoch).Bytes})
+		if isEndSelected {
+			i.warn(cut.cause)
+			continue
+		}
+		sealingEpoch := cut.epoch + 1
+		for !slices.ContainsFunc(history.Find(sealingEpoch).Seals, func(seal cluster.Seal) bool { return seal.Epoch == cut.epoch && seal.IsFinal() }) {
+			sealingEpoch++
+		}
+		i.losses.add(fmt.Errorf("%w. --last-epoch %d=%v restores those bytes, and gives up the later epochs", cut.cause, chain.ID, history.FindID(sealingEpoch-1)))
+	}
+	return limits, err
+}
+
+// checkOtherGenerations adds a loss if an earlier generation continues history. A new
+// generation gets the epochs one by one, so it may lack some until it has a checkpoint.
+func (i *Inspector) checkOtherGenerations(chainID uint32, history *cluster.History) error {
+	generations, err := i.allLogs.ListOtherEpochs(i.ctx, chainID)
+	last := history.FindID(history.Length())
+	for _, entries := range generations {
+		hasLast := last.Number == 0 || slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log == last })
+		if hasLast && slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log.Number > last.Number }) {
+			i.losses.add(fmt.Errorf("generation %d has the epochs of chain %d after %d, which the incomplete generation %d lacks. --generation %[1]d restores those",
+				entries[0].Ancestor, chainID, last.Number, i.repository.Root.Generation))
+		}
+	}
+	return err
+}
+
+// checkChainCount adds a loss if the generation has logs of a chain that m lacks. A log follows its map, so a later map was lost.
+func (i *Inspector) checkChainCount(m *cluster.Map) error {
+	hasLog := false
+	err := i.visitLogObjects(uint32(len(m.Chains)), func(key layout.Key) { hasLog = hasLog || key.Ancestor == 0 })
+	if hasLog {
+		i.addMissingMap(m, uint32(len(m.Chains)))
+	}
+	return err
+}
+
+func (i *Inspector) addMissingMap(m *cluster.Map, chainID uint32) {
+	i.losses.add(fmt.Errorf("chain %d has logs that need a later cluster map than version %d. Restore that object from an earlier version of the bucket, or use `chainstore mirror read`", chainID, m.Version))
+}

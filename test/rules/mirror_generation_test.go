@@ -1,0 +1,262 @@
+//go:build long
+
+package rules
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func (s *mirrorScript) deleteObjects(fragments ...string) {
+	for _, fragment := range fragments {
+		for _, key := range s.store.ListKeys(fragment) {
+			delete(s.store.Objects, key)
+		}
+	}
+}
+
+// startPartialGeneration starts generation 2, and leaves it with metadata but without logs.
+func (s *mirrorScript) startPartialGeneration() {
+	s.enableGeneration(2, loadAgentKeys())
+	s.mirrorEverything()
+	s.deleteObjects("/00000002/chunks/", "/00000002/packs/", "/00000002/verified/", "/00000002/checkpoints/")
+}
+
+// loseMirroredBlob rolls the servers back to before a blob that the mirror has, and lets them seal its log.
+func (s *mirrorScript) loseMirroredBlob() (kept, lost protocol.Receipt) {
+	kept = s.appendBlob("kept blob")
+	s.sleep(settleDuration)
+	var restorations []func()
+	for _, m := range s.machines {
+		snapshot := m.disks.Snapshot(dataDirectory)
+		restorations = append(restorations, func() { m.disks.RestoreDevice(dataDirectory, snapshot) })
+	}
+	lost = s.appendBlob("lost blob")
+	s.mirrorEverything()
+	s.killAll()
+	for index, m := range s.machines {
+		restorations[index]()
+		m.start()
+	}
+	s.waitForMembers(s.machines...)
+	s.waitForFinalSeals()
+	return kept, lost
+}
+
+func TestR36RestoreReturnsWhatOnlyAnEarlierGenerationHolds(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"chain", "site"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runMirrorScript(t, func(s *mirrorScript) {
+				sealed := s.appendBlob("in a sealed log")
+				s.restartAll()
+				s.waitForFinalSeals()
+				last := s.appendBlob("in the last log")
+				s.sendObjectWrite("object", "confirmed object").expectReceipt()
+				s.mirrorEverything()
+				s.startPartialGeneration()
+				restoreMethods[name](s)
+				s.startAgent()
+				s.waiveGap()
+				s.sendRead(sealed).expectData("in a sealed log")
+				s.sendRead(last).expectData("in the last log")
+				s.sendObjectRead("object").expectData("confirmed object")
+				s.waitForMirror()
+			})
+		})
+	}
+}
+
+func TestR36RestoreNamesAnEarlierGenerationWithMoreEpochs(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		s.restartAll()
+		confirmed := s.appendBlob("confirmed blob")
+		s.mirrorEverything()
+		s.startPartialGeneration()
+		s.deleteObjects(fmt.Sprintf("/00000002/projections/0000/%08x-", s.readLatestProjection().Epoch))
+		restore, site := s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)}
+		s.expectSiteRefusal(restore, site, "--generation 1 restores")
+		site.Generation = 1
+		s.finishSiteRestore(restore, site)
+		s.sendRead(confirmed).expectData("confirmed blob")
+	})
+}
+
+func TestR36RestoreKeepsALossThatANewGenerationHasAccepted(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"chain", "site"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runMirrorScript(t, func(s *mirrorScript) {
+				kept, lost := s.loseMirroredBlob()
+				s.startPartialGeneration()
+				restoreMethods[name](s)
+				s.startAgent()
+				s.waiveGap()
+				s.sendRead(kept).expectData("kept blob")
+				s.sendRead(lost).expectError(protocol.Unwritten)
+				s.waitForMirror()
+			})
+		})
+	}
+}
+
+func TestR36RestoreRefusesBytesBeyondAFinalSeal(t *testing.T) {
+	t.Parallel()
+	for _, acceptsDataLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("accepts_data_loss=", acceptsDataLoss), func(t *testing.T) {
+			t.Parallel()
+			runMirrorScript(t, func(s *mirrorScript) {
+				cutEpoch := s.readLatestProjection().ID()
+				kept, lost := s.loseMirroredBlob()
+				history := s.readHistory()
+				restore, site := s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)}
+				_, err := admin.RestoreChain(context.Background(), restore, 0, nil)
+				s.expectRefusal(err, "final seal", "--site")
+				// A second agent of v0.6 has uploaded the rolled-back epochs.
+				for _, projection := range history.Page(cutEpoch.Number+1, int(history.Length())) {
+					s.storeProjection(projection)
+				}
+				s.expectSiteRefusal(restore, site, "final seal", "--last-epoch 0=")
+				if restore.AcceptsDataLoss = acceptsDataLoss; !acceptsDataLoss {
+					site.LastEpochs = map[uint32]cluster.EpochID{0: cutEpoch}
+				}
+				s.finishSiteRestore(restore, site)
+				s.sendRead(kept).expectData("kept blob")
+				if !acceptsDataLoss {
+					s.sendRead(lost).expectData("lost blob")
+				}
+				s.waitForMirror()
+			})
+		})
+	}
+}
+
+// abandonRestore restores the site from the store as it is, into a registry that nobody uses. It returns the objects that this adds.
+func (s *mirrorScript) abandonRestore() map[string][]byte {
+	streams, before, restore, servers := s.registry.streams, maps.Clone(s.store.Objects), s.newRestore(), s.readMap().Chains[0].Servers
+	s.killAll()
+	s.registry.streams = map[string][]registry.Entry{}
+	_, err := admin.RestoreSite(context.Background(), restore, admin.Site{ClusterID: clusterID, Servers: servers})
+	s.requireNoError(err)
+	added := s.store.Objects
+	maps.DeleteFunc(added, func(key string, _ []byte) bool { return before[key] != nil })
+	s.registry.streams, s.store.Objects = streams, before
+	s.restartAll()
+	return added
+}
+
+func TestR36RestoreSkipsAnAbandonedOne(t *testing.T) {
+	t.Parallel()
+	for _, isContinued := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_continued=", isContinued), func(t *testing.T) {
+			t.Parallel()
+			runMirrorScript(t, func(s *mirrorScript) {
+				s.mirrorEverything()
+				beyondLimit := s.appendBlob("beyond the limit")
+				abandoned := s.abandonRestore()
+				later := s.appendBlob("in a later epoch")
+				// The old site's agent has not noticed the new generation yet.
+				s.mirrorEverything()
+				maps.Copy(s.store.Objects, abandoned)
+				if isContinued {
+					s.continueGenerationAsEarlierRelease()
+				}
+				s.finishSiteRestore(s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)})
+				s.sendRead(beyondLimit).expectData("beyond the limit")
+				s.sendRead(later).expectData("in a later epoch")
+				expectEqual(s.script, "has the old site's revocation", len(s.readMap().RevokedTokens) == 1, isContinued)
+			})
+		})
+	}
+}
+
+// continueGenerationAsEarlierRelease revokes a token, and stores the cluster's metadata in generation 2, as v0.6 did after `mirror enable`.
+func (s *mirrorScript) continueGenerationAsEarlierRelease() {
+	ctx := context.Background()
+	s.changeMap(func(next *cluster.Map) { next.RevokedTokens = []string{strings.Repeat("01", 16)} })
+	s.enableGeneration(2, loadAgentKeys())
+	target, err := repository.Open(ctx, s.store, loadAgentKeys(), layout.Root{ClusterID: clusterID, Generation: 2})
+	s.requireNoError(err)
+	s.requireNoError(target.Write(ctx, layout.Key{Kind: layout.KindMap, Number: s.readMap().Version}, s.readMap().Encode()))
+	for _, projection := range s.readHistory().Page(1, protocol.MaxHistoryPage) {
+		s.requireNoError(target.Write(ctx, layout.Key{Kind: layout.KindProjection, Log: projection.ID()}, projection.Encoded()))
+	}
+}
+
+func TestR36RestoreRefusesLogsWhoseMapIsLost(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		s.startAgent()
+		s.waitForMirror()
+		earlierMaps := s.store.ListKeys("/maps/")
+		recipients := s.handOverAllSlots()
+		s.machines = append(s.machines, recipients...)
+		s.sendWriteToChain(recipients, s.newAppend("on the added chain")).expectReceipt()
+		s.sleep(observationDuration)
+		s.stopAgent()
+		s.deleteObjects(s.store.ListKeys("/maps/")[len(earlierMaps):]...)
+		s.expectSiteRefusal(s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)}, "chain 1 has logs that need a later cluster map")
+	})
+}
+
+// A rebuild of the registry abandons a read-only epoch that only a lost server knew.
+func TestR34AbandonedReadOnlyBranchIsNoRollback(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"chain", "site"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runMirrorScript(t, func(s *mirrorScript) {
+				reservation := s.reserveRange(10)
+				s.mirrorEverything()
+				branch := s.configureSuccessor()
+				branch.Members, branch.Seals[0].PendingMembers = branch.Members[:1], []string{"b", "c"}
+				source, err := repository.Open(context.Background(), s.store, loadAgentKeys(), layout.Root{ClusterID: clusterID, Generation: 1})
+				s.requireNoError(err)
+				// Readers meet the branches in the order of their checksums.
+				for cluster.NewProjection(branch).ID().Checksum > 1<<56 {
+					branch.Reason += "."
+				}
+				for range 3 {
+					projection := cluster.NewProjection(branch)
+					s.requireNoError(source.Write(context.Background(), layout.Key{Kind: layout.KindProjection, Log: projection.ID()}, projection.Encoded()))
+					branch.Epoch, branch.Parent = projection.Epoch+1, projection.ID()
+				}
+				s.restartAll()
+				s.waitForFinalSeals()
+				s.sendRangeWrite(reservation).expectReceipt()
+				s.mirrorEverything()
+				content, err := s.readFromMirror(reservation)
+				s.requireNoError(err)
+				restoreMethods[name](s)
+				s.startAgent()
+				s.waiveGap()
+				s.sendRead(reservation).expectData(content)
+			})
+		})
+	}
+}
+
+func TestRepeatedRestoreOfAChainLeavesTheEpochOfItsSilentServers(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		s.mirrorEverything()
+		s.restoreChain()
+		s.killAll()
+		plan, err := admin.RestoreChain(context.Background(), s.newRestore(), 0, describeServers(s.machines...))
+		s.requireNoError(err)
+		expectEqual(s.script, "the repetition changes the map", plan.Next != nil, false)
+	})
+}
