@@ -34,6 +34,8 @@ type Blob struct {
 	HasReadySuccessor bool `json:"-"`
 	// Frame is nil unless this is a frame of a Stream.
 	Frame *FrameID `json:"-"`
+	// ID is nil for a frame.
+	ID *BlobID `json:"-"`
 }
 
 // FrameID identifies a frame for Position.Add.

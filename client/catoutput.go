@@ -29,11 +29,12 @@ const (
 // fetchedRecord is a blob, or a part of a stream, on its way to the caller of Cat.
 type fetchedRecord struct {
 	ordering.Record
-	// group is nil for a blob. remainingBytes of its frame follow this part.
+	// Either id or group is nil. remainingBytes of the frame follow a part.
+	id             *BlobID
 	group          *assembly.Group
 	remainingBytes uint64
 	data           []byte
-	// loss replaces data if no copy of a part is readable.
+	// loss replaces data if no copy is readable.
 	loss error
 }
 
@@ -90,11 +91,17 @@ func (o *catOutput) isSelected(r *ordering.Record) bool {
 	return o.settings.times.Contains(time.Unix(0, r.UnixNanos))
 }
 
-func (o *catOutput) addBlob(r ordering.Record) error {
+// addBlob moves copies to the ID of r, if that is selected.
+func (o *catOutput) addBlob(r ordering.Record, copies *[]copyPair) error {
 	if !o.isSelected(&r) {
 		return o.client.checkDelivery(o.batches.ctx)
 	}
-	return o.addRecord(fetchedRecord{Record: r})
+	id := &BlobID{copies: *copies}
+	*copies = nil
+	if r.IsPlainBlob() {
+		id.identity = r.Identity()
+	}
+	return o.addRecord(fetchedRecord{Record: r, id: id})
 }
 
 // addGroup selects frames by the time of their first part.
@@ -162,7 +169,7 @@ func (o *catOutput) submitBatch() error {
 	err := o.batches.submit(func(ctx context.Context) (batch fetchedBatch, err error) {
 		read := func() (err error) {
 			batch, err = c.readBatch(ctx, records, isSpread)
-			if errors.Is(err, ErrDataLost) && slices.ContainsFunc(records, func(r fetchedRecord) bool { return r.IsPart() }) {
+			if errors.Is(err, ErrDataLost) {
 				batch, err = c.readBatchWithLoss(ctx, records)
 			}
 			return err
@@ -231,8 +238,13 @@ func newBlob(r *ordering.Record, data []byte) Blob {
 }
 
 func (o *catOutput) emitRecord(r *fetchedRecord) error {
+	if r.group == nil && r.loss != nil {
+		return r.loss
+	}
 	if r.group == nil {
-		return o.emit(newBlob(&r.Record, r.data))
+		blob := newBlob(&r.Record, r.data)
+		blob.ID = r.id
+		return o.emit(blob)
 	}
 	if loss := o.skipped[r.group]; loss != nil {
 		return o.skipRecord(r, loss)

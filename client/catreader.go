@@ -27,6 +27,8 @@ type prefixReader struct {
 	scanner  *prefixScanner
 	merger   *ordering.Merger
 	output   *catOutput
+	// copies belongs to the task that uses merger.
+	copies []copyPair
 	// mutex guards assembler.
 	mutex     sync.Mutex
 	assembler *assembly.Assembler
@@ -47,25 +49,22 @@ type prefixReader struct {
 
 // readPrefix emits the blobs and frames of prefix.
 func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOptions, emit func(Blob) error) error {
-	r := &prefixReader{
-		client: c, settings: settings, scanner: newPrefixScanner(c, prefix), merger: ordering.NewMerger(settings.memoryBlobs),
-		assembler: assembly.NewAssembler(settings.start.Writers), output: c.newCatOutput(ctx, settings, emit),
-	}
+	r := &prefixReader{client: c, settings: settings, assembler: assembly.NewAssembler(settings.start.Writers), output: c.newCatOutput(ctx, settings, emit)}
 	r.signal = r.output.batches.signal
-	defer r.merger.Close()
 	defer r.output.close()
-	r.scanner.acceptsLoss = settings.acceptsLoss
 	if settings.acceptsLoss {
 		r.assembler.SkipsLostParts = true
 		r.assembler.OnOmission = func(err error) { r.omissions = append(r.omissions, err) }
 		r.output.maySkipPart = r.hasReceipt
 	}
-	if err := c.checkStreamPrefix(ctx, r.scanner); err != nil {
+	// A follower waits out only the outages of a cluster that it has reached.
+	if _, err := c.startOperation(ctx).waitForMap(0); err != nil {
 		return err
 	}
-	if err := r.scanner.restorePosition(ctx, r.merger, &settings.start); err != nil {
+	if err := settings.runRequests(ctx, c, func() error { return r.prepareScans(ctx, prefix) }); err != nil {
 		return err
 	}
+	defer r.merger.Close()
 	callerContext := ctx
 	ctx = WithLossReport(ctx, func() {
 		r.hasWaivedLoss.Store(true)
@@ -86,6 +85,22 @@ func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOpt
 		return r.output.lostParts[0].loss
 	}
 	return r.checkFinalGaps()
+}
+
+// prepareScans creates the scanner and the merger. It may be repeated after a failure.
+func (r *prefixReader) prepareScans(ctx context.Context, prefix string) error {
+	r.scanner = newPrefixScanner(r.client, prefix)
+	r.scanner.acceptsLoss = r.settings.acceptsLoss
+	if err := r.client.checkStreamPrefix(ctx, r.scanner); err != nil {
+		return err
+	}
+	r.merger = ordering.NewMerger(r.settings.memoryBlobs)
+	if err := r.scanner.restorePosition(ctx, r.merger, &r.settings.start); err != nil {
+		r.merger.Close()
+		return err
+	}
+	r.merger.OnCopy = r.addCopy
+	return nil
 }
 
 func (r *prefixReader) readNextScan(ctx context.Context) error {
@@ -111,6 +126,10 @@ func (r *prefixReader) scanChains(ctx context.Context) error {
 			if isTaken, err := r.addKnownPart(found); isTaken {
 				return err
 			}
+		}
+		if r.scanner.isCopyOfLostBlob(&found) {
+			r.addCopy(&ordering.Record{}, &found)
+			return nil
 		}
 		return r.scanner.addRecord(r.merger, found)
 	}
@@ -171,7 +190,7 @@ func (r *prefixReader) endScan(ctx context.Context) error {
 	}
 	err := r.merger.Advance(ctx, func(released ordering.Record) error {
 		if !released.IsPart() {
-			return r.output.addBlob(released)
+			return r.output.addBlob(released, &r.copies)
 		}
 		r.mutex.Lock()
 		err := r.assembler.Add(released)

@@ -5,6 +5,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,11 @@ type follower struct {
 	subscription *subscription
 	// needsScan is true if a record is visible that only a scan which starts from now on is sure to find.
 	needsScan atomic.Bool
+	// hasNewEpoch is true if a chain has changed its epoch since the running scan began, which may wait for another chain.
+	hasNewEpoch atomic.Bool
+	// The next scan continues one that isScanCanceled.
+	cancelScan     context.CancelFunc
+	isScanCanceled bool
 	// scanResult is set when the running scan ends.
 	isScanning bool
 	scanResult atomic.Pointer[error]
@@ -43,12 +49,12 @@ type follower struct {
 func (r *prefixReader) followChains(ctx context.Context) error {
 	f := &follower{prefixReader: r}
 	r.scanner.isolatesChains = true
-	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, &r.settings.outages, r.signal, f.acceptUpdate)
+	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, &r.settings.outages, r.signal)
 	f.subscription.onUnsupported = f.requestScan
 	defer f.close()
 	for {
 		r.hasEvent.Store(false)
-		f.subscription.watchNewChains(func(context.Context, uint32) (protocol.LogCursor, error) { return protocol.LogCursor{}, nil })
+		f.subscription.watchNewChains(f.startChain)
 		if err := f.subscription.checkFailure(); err != nil {
 			return err
 		}
@@ -72,6 +78,10 @@ func (r *prefixReader) followChains(ctx context.Context) error {
 	}
 }
 
+func (f *follower) startChain(context.Context, uint32) (protocol.LogCursor, updateHandler, error) {
+	return protocol.LogCursor{}, f.acceptUpdate, nil
+}
+
 // close waits for the running scan, which uses the merger.
 func (f *follower) close() {
 	f.subscription.close()
@@ -88,6 +98,9 @@ func (f *follower) requestScan() {
 // acceptUpdate runs on a chain's task, and does not block.
 func (f *follower) acceptUpdate(_ context.Context, update *chainUpdate) error {
 	if update.NeedsListing {
+		if update.interval.Start.Log != update.interval.End.Log {
+			f.hasNewEpoch.Store(true)
+		}
 		f.requestScan()
 	}
 	for index := range update.Entries {
@@ -108,9 +121,18 @@ func (f *follower) acceptUpdate(_ context.Context, update *chainUpdate) error {
 func (f *follower) collectScan(ctx context.Context) error {
 	result := f.scanResult.Swap(nil)
 	if result == nil {
+		if f.isScanning && f.hasNewEpoch.Load() {
+			f.isScanCanceled = true
+			f.cancelScan()
+		}
 		return nil
 	}
 	f.isScanning = false
+	f.cancelScan()
+	if f.isScanCanceled && (errors.Is(*result, context.Canceled) || isOutage(*result)) {
+		f.needsScan.Store(true)
+		return nil
+	}
 	if *result != nil {
 		return *result
 	}
@@ -135,9 +157,12 @@ func (f *follower) startScanIfDue() (delay time.Duration) {
 		return delay
 	}
 	f.needsScan.Store(false)
-	f.isScanning, f.scanTime = true, now
+	f.hasNewEpoch.Store(false)
+	f.isScanning, f.isScanCanceled, f.scanTime = true, false, now
+	var ctx context.Context
+	ctx, f.cancelScan = context.WithCancel(f.subscription.ctx)
 	runtime.Go(func() {
-		f.scanResult.Store(new(f.scanChains(f.subscription.ctx)))
+		f.scanResult.Store(new(f.scanChains(ctx)))
 		f.notifyOwner()
 	})
 	return lossCheckInterval

@@ -345,13 +345,18 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 }
 
 func (c *Client) requestPage(ctx context.Context, chainID uint32, request protocol.ListRequest) ([]record.Entry, error) {
+	response, err := c.requestListResponse(ctx, chainID, request)
+	if err == nil && !request.Query.Times.IsZero() && !response.IsSelective {
+		return nil, errNotSelective
+	}
+	return response.Entries, err
+}
+
+func (c *Client) requestListResponse(ctx context.Context, chainID uint32, request protocol.ListRequest) (protocol.ListResponse, error) {
 	r := &listRequest{ListRequest: request}
 	_, err := c.startOperation(ctx).callChain(chainID, r)
 	reportLoss(ctx, r.response.HasUnidentifiedLoss)
-	if err == nil && !request.Query.Times.IsZero() && !r.response.IsSelective {
-		return nil, errNotSelective
-	}
-	return r.response.Entries, err
+	return r.response, err
 }
 
 // listRequest is a request for one page of one chain's index.

@@ -2,6 +2,7 @@ package client
 
 // This file handles a part of a stream that is listed but unreadable (journal/bugs/lost-part-1.md). Another copy
 // replaces it. Without one, it may have had a receipt, so it is no gap at which a read could end without an error.
+// Another copy also replaces an unreadable plain blob.
 
 import (
 	"cmp"
@@ -25,7 +26,7 @@ type lostPart struct {
 	startTime time.Time
 }
 
-// readBatchWithLoss reads each of records by itself. A lost part gets the location and the data of another copy, or else its loss.
+// readBatchWithLoss reads each of records by itself. A lost one gets the location and the data of another copy, or else its loss.
 func (c *Client) readBatchWithLoss(ctx context.Context, records []fetchedRecord) (fetchedBatch, error) {
 	records = slices.Clone(records)
 	err := runParallel(ctx, c.runtime, len(records), catBatchConcurrency, func(ctx context.Context, index int) error {
@@ -37,8 +38,8 @@ func (c *Client) readBatchWithLoss(ctx context.Context, records []fetchedRecord)
 	copies, err := c.listCopiesOfLostParts(ctx, records)
 	for index := range records {
 		r := &records[index]
-		for _, other := range copies[r.Request] {
-			if err == nil && r.loss != nil && other.Length == r.Length && other.Checksum == r.Checksum && ordering.CompareLocations(other, r.Record) != 0 {
+		for _, other := range copies[r.Identity()] {
+			if err == nil && r.loss != nil && ordering.CompareLocations(other, r.Record) != 0 {
 				err = c.readCopy(ctx, r, other)
 			}
 		}
@@ -46,13 +47,13 @@ func (c *Client) readBatchWithLoss(ctx context.Context, records []fetchedRecord)
 	return fetchedBatch{records: records}, err
 }
 
-// readCopy gives r the location and the data of source. If source is a lost part, it only sets r.loss.
+// readCopy gives r the location and the data of source. If source is lost, it only sets r.loss.
 func (c *Client) readCopy(ctx context.Context, r *fetchedRecord, source ordering.Record) error {
 	data, err := c.ReadReceipt(ctx, Receipt{File: source.File, Offset: int64(source.Offset), Length: int64(source.Length), Checksum: source.Checksum})
 	switch {
 	case err == nil:
 		r.File, r.Offset, r.data, r.loss = source.File, source.Offset, slices.Clip(data), nil
-	case errors.Is(err, ErrDataLost) && r.IsPart():
+	case errors.Is(err, ErrDataLost):
 		r.loss = err
 		return nil
 	}
@@ -60,11 +61,11 @@ func (c *Client) readCopy(ctx context.Context, r *fetchedRecord, source ordering
 }
 
 // listCopiesOfLostParts lists the whole prefix again, since a reader keeps no copies, and a newer one may exist.
-func (c *Client) listCopiesOfLostParts(ctx context.Context, records []fetchedRecord) (map[record.RequestID][]ordering.Record, error) {
-	copies := map[record.RequestID][]ordering.Record{}
+func (c *Client) listCopiesOfLostParts(ctx context.Context, records []fetchedRecord) (map[ordering.Identity][]ordering.Record, error) {
+	copies := map[ordering.Identity][]ordering.Record{}
 	for index := range records {
-		if records[index].loss != nil {
-			copies[records[index].Request] = nil
+		if r := &records[index]; r.loss != nil && (r.IsPart() || r.IsPlainBlob()) {
+			copies[r.Identity()] = nil
 		}
 	}
 	if len(copies) == 0 {
@@ -75,8 +76,8 @@ func (c *Client) listCopiesOfLostParts(ctx context.Context, records []fetchedRec
 	scanner.acceptsLoss = true // No absence is concluded from this scan.
 	return copies, c.runWithCurrentMap(ctx, func(m *cluster.Map) error {
 		return scanner.listNewRecords(ctx, m, func(found ordering.Record) error {
-			if known, isLost := copies[found.Request]; isLost && found.IsPart() {
-				copies[found.Request] = append(known, found)
+			if known, isLost := copies[found.Identity()]; isLost {
+				copies[found.Identity()] = append(known, found)
 			}
 			return nil
 		})
@@ -88,7 +89,7 @@ func (o *catOutput) recordLostParts(records []fetchedRecord) {
 	for index := range records {
 		r := &records[index]
 		switch {
-		case r.loss == nil || o.findLoss(r.group) != nil || o.skipped[r.group] != nil:
+		case r.loss == nil || r.group == nil || o.findLoss(r.group) != nil || o.skipped[r.group] != nil:
 		case o.maySkipPart != nil && o.maySkipPart(r.Request):
 			o.skipped[r.group] = r.loss
 		default:

@@ -24,7 +24,7 @@ const (
 
 // Position is the set of a prefix's blobs and frames that a reader has processed. No single offset or time
 // could describe it: a blob may appear in any chain, in an old hole, or with an earlier time.
-// Its JSON has one range for each file, one more for each hole or duplicate, and each stream writer's numbers.
+// Its JSON has one range for each file, one more for each hole, each stream writer's numbers, and up to 3 KB for the last blobs.
 // The zero value is the start of a stream. It is not safe for concurrent use.
 type Position struct {
 	// files has ranges in any order.
@@ -32,6 +32,12 @@ type Position struct {
 	// blobSpans has, by file, a range that covers the processed chunks that are no parts of a stream.
 	blobSpans map[string]rangeset.Range
 	writers   assembly.Progress
+	// recent has the last plain blobs that were added, and earlierDigests those that were decoded.
+	recent         []ordering.Identity
+	earlierDigests []byte
+	// copies wait for one of their locations. The last matchCopies has left unmatchedCount.
+	copies         []copyPair
+	unmatchedCount int
 }
 
 // Add records blob, which Cat has returned, as processed. A split frame counts with its last Blob.
@@ -41,15 +47,30 @@ func (p *Position) Add(blob Blob) {
 		p.blobSpans = map[string]rangeset.Range{}
 	}
 	if blob.Frame == nil {
-		chunk := rangeset.Range{Start: uint64(blob.Offset), End: uint64(blob.Offset) + uint64(len(blob.Data))}
-		span := cmp.Or(p.blobSpans[blob.File], chunk)
-		p.blobSpans[blob.File] = rangeset.Range{Start: min(span.Start, chunk.Start), End: max(span.End, chunk.End)}
-		p.addRange(blob.File, chunk)
+		p.addBlobRange(chunkLocation{blob.File, rangeset.Range{Start: uint64(blob.Offset), End: uint64(blob.Offset) + uint64(len(blob.Data))}})
+		if blob.ID != nil {
+			p.addBlobID(blob.ID)
+		}
 	} else if blob.Remaining == 0 {
 		p.writers.Add(blob.Frame.group, blob.Frame.index, func(r *ordering.Record) {
 			p.addRange(r.File, rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
 		})
 	}
+}
+
+func (p *Position) addBlobRange(chunk chunkLocation) {
+	span := cmp.Or(p.blobSpans[chunk.file], chunk.Range)
+	p.blobSpans[chunk.file] = rangeset.Range{Start: min(span.Start, chunk.Start), End: max(span.End, chunk.End)}
+	p.addRange(chunk.file, chunk.Range)
+}
+
+// collectRanges returns a value that shares no memory with p.
+func (p *Position) collectRanges() map[string]rangeset.Set {
+	files := map[string]rangeset.Set{}
+	for file, ranges := range p.files {
+		files[file] = rangeset.Collect(slices.Clone(ranges))
+	}
+	return files
 }
 
 func (p *Position) addRange(file string, chunk rangeset.Range) {
@@ -66,6 +87,8 @@ type encodedPosition struct {
 	Files     map[string]rangeset.Set   `json:"files"`
 	BlobSpans map[string]rangeset.Range `json:"blob_spans,omitempty"`
 	Writers   assembly.Progress         `json:"writers,omitzero"`
+	// RecentBlobs has a shortDigest of each. v0.6 ignores it, so it needs no version.
+	RecentBlobs []byte `json:"recent_blobs,omitempty"`
 }
 
 func selectPositionVersion(writers assembly.Progress) int {
@@ -77,11 +100,12 @@ func selectPositionVersion(writers assembly.Progress) int {
 
 // encode returns a value that shares no memory with p.
 func (p Position) encode() encodedPosition {
-	files := map[string]rangeset.Set{}
+	matched := Position{files: map[string][]rangeset.Range{}, blobSpans: maps.Clone(p.blobSpans), copies: slices.Clone(p.copies)}
 	for file, ranges := range p.files {
-		files[file] = rangeset.Collect(slices.Clone(ranges))
+		matched.files[file] = slices.Clone(ranges)
 	}
-	return encodedPosition{selectPositionVersion(p.writers), files, maps.Clone(p.blobSpans), p.writers.Clone()}
+	matched.matchCopies()
+	return encodedPosition{selectPositionVersion(p.writers), matched.collectRanges(), matched.blobSpans, p.writers.Clone(), p.encodeRecentBlobs()}
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -102,7 +126,10 @@ func (p *Position) UnmarshalJSON(data []byte) error {
 	if expected := selectPositionVersion(encoded.Writers); encoded.Version != expected {
 		return protocol.Errorf(ErrInvalidArgument, "position has version %d, expected %d", encoded.Version, expected)
 	}
-	decoded := Position{files: map[string][]rangeset.Range{}, blobSpans: map[string]rangeset.Range{}, writers: encoded.Writers}
+	if len(encoded.RecentBlobs)%len(shortDigest{}) != 0 {
+		return protocol.Errorf(ErrInvalidArgument, "position has %d bytes of recent_blobs, expected a multiple of %d", len(encoded.RecentBlobs), len(shortDigest{}))
+	}
+	decoded := Position{files: map[string][]rangeset.Range{}, blobSpans: map[string]rangeset.Range{}, writers: encoded.Writers, earlierDigests: encoded.RecentBlobs}
 	for file, ranges := range encoded.Files {
 		for _, r := range ranges {
 			if err := protocol.ValidateRange(r.Start, r.Length()); err != nil {
@@ -130,7 +157,14 @@ func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Me
 		ranges := start.Files[file]
 		s.scanned[file] = scannedChunks{ranges, ranges.Subtract(rangeset.Set{start.BlobSpans[file]}).Length() / assumedPartBytes}
 	}
+	var lostBlobs map[shortDigest]bool
+	if s.acceptsLoss {
+		lostBlobs = collectDigests(start.RecentBlobs)
+	}
 	err := s.listScannedBlobs(ctx, start.BlobSpans, func(r ordering.Record) error {
+		if len(lostBlobs) > 0 {
+			delete(lostBlobs, computeBlobDigest(r.Identity()))
+		}
 		chunks := s.scanned[r.File]
 		chunks.chunkCount++
 		s.scanned[r.File] = chunks
@@ -142,6 +176,7 @@ func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Me
 	if err != nil {
 		return err
 	}
+	s.lostBlobs = lostBlobs
 	discard := func(ordering.Record) error { return s.client.checkDelivery(ctx) }
 	if err := merger.Advance(ctx, discard); err != nil {
 		return classifySortError(ctx, err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -37,6 +38,8 @@ type prefixScanner struct {
 	isolatesChains bool
 	// scanned holds, by file, the chunks that were found.
 	scanned map[string]scannedChunks
+	// lostBlobs has the recent blobs of the reader's position that are no longer listed.
+	lostBlobs map[shortDigest]bool
 	// keyCopies is empty between scans.
 	keyCopies []keyCopy
 	// unfinished holds the chunks of the failed scans since the last one that succeeded.
@@ -154,7 +157,7 @@ func (s *prefixScanner) listNewRecords(ctx context.Context, m *cluster.Map, add 
 		if err != nil {
 			return err
 		}
-		return s.listRecords(ctx, gaps, addIfNew)
+		return s.listRecords(ctx, gaps, addIfNew, nil)
 	})
 }
 
@@ -192,12 +195,13 @@ func appendFileRanges(parts []fileRange, file string, ranges rangeset.Set) ([]fi
 	return parts, nil
 }
 
-// listRecords calls consume, one call at a time, for the chunks that start in parts.
-func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, consume func(ordering.Record) error) error {
+// listRecords calls consume, one call at a time, for the chunks that start in parts. It omits the rest of a part
+// after a failure for which isIgnored, which may be nil, holds.
+func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, consume func(ordering.Record) error, isIgnored func(error) bool) error {
 	var mutex sync.Mutex
 	return runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
 		part := parts[index]
-		return s.client.listChunks(ctx, part, s.acceptsLoss, func(entry *record.Entry) error {
+		err := s.client.listChunks(ctx, part, s.acceptsLoss, func(entry *record.Entry) error {
 			if entry.Offset < part.offset {
 				return nil
 			}
@@ -205,6 +209,11 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 			defer mutex.Unlock()
 			return consume(ordering.NewRecord(part.file, entry))
 		})
+		if err != nil && isIgnored != nil && isIgnored(err) {
+			reportLoss(ctx, true)
+			return nil
+		}
+		return err
 	})
 }
 
@@ -234,5 +243,11 @@ func (s *prefixScanner) listScannedBlobs(ctx context.Context, spans map[string]r
 			return consume(r)
 		}
 		return nil
-	})
+	}, s.isFileLostByRestore)
+}
+
+// isFileLostByRestore reports whether the reader accepts err, which says that a file is of an epoch or a chain that the mirror lacked.
+func (s *prefixScanner) isFileLostByRestore(err error) bool {
+	isRestored := slices.ContainsFunc(s.client.topology.clusterMap.Load().Chains, func(chain cluster.Chain) bool { return chain.Gap != nil })
+	return s.acceptsLoss && (HasUnidentifiedLoss(err) || isRestored && errors.Is(err, ErrInvalidArgument))
 }

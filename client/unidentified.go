@@ -27,7 +27,8 @@ func HasUnidentifiedLoss(err error) bool {
 
 // AllowIncomplete lets Cat omit the blobs of a waived unidentified loss. Any of
 // them may be of the prefix, so without this option Cat fails with ErrDataLost. It also omits lost frames: see ReportOmissions.
-// With ResumeFrom, Cat can repeat a plain append that was stored twice, if the copy that it returned before was lost.
+// With ResumeFrom, Cat can repeat a plain append whose returned copy is lost, if its second copy appeared only
+// after the position's last blob, and that is more than 256 blobs later.
 func AllowIncomplete() CatOption { return func(o *catOptions) { o.acceptsLoss = true } }
 
 // AllowIncompleteChunks is AllowIncomplete for ListChunks. Other listings need no option.

@@ -3,6 +3,7 @@ package client
 // This file keeps a subscription's requests at one chain. See journal/subscriptions.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -31,6 +32,9 @@ type chainUpdate struct {
 	protocol.WatchResponse
 }
 
+// updateHandler gets consecutive intervals of a chain, on that chain's task. It may block.
+type updateHandler func(ctx context.Context, update *chainUpdate) error
+
 // subscription runs one task for each chain. Its owner must end with close.
 type subscription struct {
 	client *Client
@@ -38,34 +42,30 @@ type subscription struct {
 	cancel context.CancelFunc
 	// query has neither an epoch nor a cursor.
 	query protocol.WatchRequest
-	// deliver gets consecutive intervals of each chain, on that chain's task. It may block.
-	deliver func(ctx context.Context, update *chainUpdate) error
 	// onUnsupported, unless nil, replaces the refusal of a server of an earlier release.
 	onUnsupported func()
 	outages       *outageReporter
-	// signal is the owner's. It is notified of a failure.
+	// signal is the owner's. It is notified of a failure, and of a map that may have another chain.
 	signal  platform.Signal
 	failure atomic.Pointer[error]
 	// chainSignals is indexed by chain, and belongs to the owner.
 	chainSignals []platform.Signal
 }
 
-func (c *Client) newSubscription(ctx context.Context, query protocol.WatchRequest, outages *outageReporter, signal platform.Signal, deliver func(context.Context, *chainUpdate) error) *subscription {
+func (c *Client) newSubscription(ctx context.Context, query protocol.WatchRequest, outages *outageReporter, signal platform.Signal) *subscription {
 	ctx, cancel := context.WithCancel(ctx)
-	return &subscription{client: c, ctx: ctx, cancel: cancel, query: query, deliver: deliver, outages: outages, signal: signal}
+	return &subscription{client: c, ctx: ctx, cancel: cancel, query: query, outages: outages, signal: signal}
 }
 
 // watchNewChains starts the tasks for the chains that the client's map has gained. prepare runs first, and returns a chain's cursor.
-//
-// A chain starts only after every other one has changed its epoch. The listing that follows such a change gets the new map.
-func (s *subscription) watchNewChains(prepare func(ctx context.Context, chain uint32) (protocol.LogCursor, error)) {
+func (s *subscription) watchNewChains(prepare func(ctx context.Context, chain uint32) (protocol.LogCursor, updateHandler, error)) {
 	c := s.client
 	for id := uint32(len(s.chainSignals)); int(id) < len(c.topology.clusterMap.Load().Chains); id++ {
 		w := &chainWatch{subscription: s, chain: c.topology.findChain(id), signal: c.runtime.NewSignal()}
 		s.chainSignals = append(s.chainSignals, w.signal)
 		c.runtime.Go(func() {
 			var err error
-			if w.cursor, err = prepare(s.ctx, id); err == nil {
+			if w.cursor, w.deliver, err = prepare(s.ctx, id); err == nil {
 				err = w.run()
 			}
 			s.failure.CompareAndSwap(nil, &err)
@@ -99,9 +99,15 @@ type outageReporter struct {
 	reportTime atomic.Pointer[time.Time]
 }
 
+// isOutage reports whether err, which may be nil, is a failure of the cluster that can end by itself.
+func isOutage(err error) bool {
+	_, hasCode := errors.AsType[*Error](err)
+	return hasCode && isRetryable(classifyError(err).Code)
+}
+
 // waitAfter returns nil once an operation that has failed with err should be repeated, and otherwise the error to end with.
 func (r *outageReporter) waitAfter(ctx context.Context, c *Client, err error) error {
-	if _, hasCode := errors.AsType[*Error](err); !hasCode || !isRetryable(classifyError(err).Code) || c.findStopCause(ctx) != nil {
+	if !isOutage(err) || c.findStopCause(ctx) != nil {
 		return err
 	}
 	r.reportIfDue(c, err)
@@ -131,11 +137,14 @@ func (r *outageReporter) repeat(ctx context.Context, c *Client, operation func()
 // chainWatch asks the tail and the member before it, and delivers whichever answer comes first.
 type chainWatch struct {
 	*subscription
-	chain  *chainView
-	signal platform.Signal
+	chain   *chainView
+	signal  platform.Signal
+	deliver updateHandler
+	// coveredEpoch is the latest for which the client's map is known to have every chain.
+	coveredEpoch cluster.EpochID
 	// Everything up to cursor is delivered. That has had no record since quietStart.
 	cursor, quietStart protocol.LogCursor
-	// outageStart is zero unless every member has failed since the last response.
+	// outageStart is zero unless every member has failed since the last response, or none is known.
 	outageStart time.Time
 	// members is indexed by the distance from the tail.
 	members [watchedMemberCount]memberWatch
@@ -174,10 +183,36 @@ func (w *chainWatch) run() error {
 			w.chain.poller.unwatch(w.signal)
 		} else if outcome := w.chain.poller.watch(w.signal); outcome.isFatal() {
 			return outcome.err
+		} else if w.chain.projection.Load() == nil {
+			w.recordOutage(cmp.Or(outcome.err, protocol.Errorf(ErrUnavailable, "its epoch is unknown")))
+		}
+		projection := w.chain.projection.Load()
+		if err := w.waitForAddedChains(projection); err != nil {
+			return err
 		}
 		now := c.runtime.Now()
-		w.signal.Wait(w.ctx, min(w.sendRequests(now).Sub(now), watchTimeout))
+		w.signal.Wait(w.ctx, min(w.sendRequests(projection, now).Sub(now), watchTimeout))
 	}
+}
+
+// waitForAddedChains precedes the first request in the epoch of projection, which may be nil. A chain starts only after
+// every other one has an epoch that names its map, so a subscription that has this map misses no chain.
+func (w *chainWatch) waitForAddedChains(projection *cluster.Projection) error {
+	if projection.ID() == w.coveredEpoch {
+		return nil
+	}
+	c := w.client
+	checkMap := func(m *cluster.Map) error {
+		if m.ChainsVersion >= projection.MapVersion {
+			return nil
+		}
+		refusal := protocol.Errorf(ErrWrongEpoch, "version %d of the cluster map added a chain", projection.MapVersion)
+		refusal.MapVersion = projection.MapVersion
+		return refusal
+	}
+	w.coveredEpoch = projection.ID()
+	defer w.subscription.signal.Notify()
+	return w.outages.repeat(w.ctx, c, func() error { return c.runWithCurrentMap(w.ctx, checkMap) })
 }
 
 // needsNewerEpoch reports whether no member that would announce the next epoch has answered its last request.
@@ -195,8 +230,7 @@ func (w *chainWatch) needsNewerEpoch() bool {
 }
 
 // sendRequests returns the time by which it must be called again.
-func (w *chainWatch) sendRequests(now time.Time) (wakeTime time.Time) {
-	projection := w.chain.projection.Load()
+func (w *chainWatch) sendRequests(projection *cluster.Projection, now time.Time) (wakeTime time.Time) {
 	wakeTime = now.Add(watchTimeout)
 	if projection == nil {
 		return now.Add(maxWait)
@@ -270,12 +304,17 @@ func (w *chainWatch) recordFailure(m *memberWatch, failure *Error) error {
 	}
 	m.backoff = min(max(2*m.backoff, minBackoff), maxBackoff)
 	m.retryTime = c.runtime.Now().Add(addJitter(c.runtime, m.backoff))
-	switch now := c.runtime.Now(); {
-	case !isRetryable(failure.Code) || !w.needsNewerEpoch():
-	case w.outageStart.IsZero():
-		w.outageStart = now
-	case now.Sub(w.outageStart).Abs() >= c.timeout:
-		w.outages.reportIfDue(c, protocol.Errorf(failure.Code, "no member of chain %d answers: %s", w.chain.id, failure.Message))
+	if isRetryable(failure.Code) && w.needsNewerEpoch() {
+		w.recordOutage(failure)
 	}
 	return nil
+}
+
+func (w *chainWatch) recordOutage(failure *Error) {
+	c := w.client
+	if now := c.runtime.Now(); w.outageStart.IsZero() {
+		w.outageStart = now
+	} else if now.Sub(w.outageStart).Abs() >= c.timeout {
+		w.outages.reportIfDue(c, protocol.Errorf(failure.Code, "no member of chain %d answers: %s", w.chain.id, failure.Message))
+	}
 }

@@ -3,20 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"iter"
 	"maps"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
-
-const objectPositionVersion = 1
 
 // ObjectEvent is an object that WatchObjects has found.
 type ObjectEvent struct {
@@ -25,63 +18,6 @@ type ObjectEvent struct {
 	HasReadySuccessor bool `json:"-"`
 	// ID is for ObjectPosition.Add.
 	ID *ObjectEventID `json:"-"`
-}
-
-// ObjectEventID is the position of one chain after an event.
-type ObjectEventID struct {
-	namePrefix string
-	chain      uint32
-	position   chainPosition
-}
-
-// Chain returns the chain of the event. Of several events of one chain, ObjectPosition.Add needs only the last.
-func (id *ObjectEventID) Chain() int { return int(id.chain) }
-
-// chainPosition covers the objects before Interval.Start, and those of Interval up to the name After.
-type chainPosition struct {
-	// Interval has no End between two intervals.
-	Interval protocol.LogInterval `json:"interval"`
-	After    string               `json:"after,omitempty"`
-}
-
-// ObjectPosition says which objects of WatchObjects a reader has processed. Its JSON has about 100 bytes
-// for each chain. The zero value is the start. It is not safe for concurrent use.
-type ObjectPosition struct {
-	namePrefix string
-	chains     map[uint32]chainPosition
-}
-
-// Add records event, and every earlier one of its call of WatchObjects that came from the same chain, as processed.
-func (p *ObjectPosition) Add(event ObjectEvent) {
-	if p.chains == nil {
-		p.chains = map[uint32]chainPosition{}
-	}
-	p.namePrefix = event.ID.namePrefix
-	p.chains[event.ID.chain] = event.ID.position
-}
-
-type encodedObjectPosition struct {
-	Version    int                      `json:"objects_version"`
-	NamePrefix string                   `json:"name_prefix"`
-	Chains     map[uint32]chainPosition `json:"chains"`
-}
-
-// MarshalJSON implements json.Marshaler.
-func (p ObjectPosition) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedObjectPosition{objectPositionVersion, p.namePrefix, p.chains})
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (p *ObjectPosition) UnmarshalJSON(data []byte) error {
-	var encoded encodedObjectPosition
-	if err := json.Unmarshal(data, &encoded); err != nil {
-		return protocol.Errorf(ErrInvalidArgument, "decode position: %v", err)
-	}
-	if encoded.Version != objectPositionVersion {
-		return protocol.Errorf(ErrInvalidArgument, "position has objects_version %d, expected %d", encoded.Version, objectPositionVersion)
-	}
-	*p = ObjectPosition{encoded.NamePrefix, encoded.Chains}
-	return nil
 }
 
 // WatchConfig describes one WatchObjects. The zero value is valid.
@@ -135,11 +71,11 @@ type eventPage struct {
 }
 
 func (w *objectWatch) run(ctx context.Context, emit func(ObjectEvent) error) error {
-	s := w.client.newSubscription(ctx, protocol.WatchRequest{Name: w.namePrefix, IsForObjects: true}, &w.outages, w.signal, w.acceptUpdate)
+	s := w.client.newSubscription(ctx, protocol.WatchRequest{Name: w.namePrefix, IsForObjects: true}, &w.outages, w.signal)
 	defer w.takePages()
 	defer s.close()
 	for {
-		s.watchNewChains(w.finishInterval)
+		s.watchNewChains(w.startChain)
 		for _, page := range w.takePages() {
 			for index, event := range page.events {
 				event.HasReadySuccessor = index+1 < len(page.events)
@@ -166,63 +102,19 @@ func (w *objectWatch) takePages() []eventPage {
 	return pages
 }
 
-// finishInterval returns the objects that an earlier reader has left of its last interval, and the cursor after it.
-func (w *objectWatch) finishInterval(ctx context.Context, chain uint32) (protocol.LogCursor, error) {
-	position := w.start[chain]
-	if position.Interval.End == (protocol.LogCursor{}) {
-		return position.Interval.Start, nil
-	}
-	return position.Interval.End, w.listInterval(ctx, chain, position)
+// startChain returns the objects that an earlier reader has left of its open intervals.
+func (w *objectWatch) startChain(ctx context.Context, chain uint32) (protocol.LogCursor, updateHandler, error) {
+	o := &chainObjects{objectWatch: w, chain: chain}
+	o.cursor, o.open = w.start[chain].decompose()
+	return o.cursor, o.acceptUpdate, o.listIntervals(ctx, 0)
 }
 
-// acceptUpdate returns the objects of an interval in the order of their names, as a listing does, so that one position resumes both.
-func (w *objectWatch) acceptUpdate(ctx context.Context, update *chainUpdate) error {
-	if update.NeedsListing {
-		return w.listInterval(ctx, update.chain, chainPosition{Interval: update.interval})
-	}
-	slices.SortFunc(update.Entries, func(a, b record.Entry) int { return strings.Compare(a.Name, b.Name) })
-	w.passEntries(ctx, update.chain, update.interval, update.Entries, true)
-	return nil
-}
-
-func (w *objectWatch) listInterval(ctx context.Context, chain uint32, position chainPosition) error {
-	c := w.client
-	query := protocol.Query{Kind: protocol.QueryObjects, Name: w.namePrefix, After: position.After, Interval: position.Interval, IsBrief: true, Limit: protocol.MaxQueryLimit}
-	for {
-		var entries []record.Entry
-		listPage := func(m *cluster.Map) (err error) {
-			entries, err = c.requestPage(ctx, chain, protocol.ListRequest{MapVersion: m.ChainsVersion, CoversAllChains: true, AcceptsUnidentifiedLoss: true, Query: query})
-			return err
-		}
-		if err := w.outages.repeat(ctx, c, func() error { return c.runWithCurrentMap(ctx, listPage) }); err != nil {
-			return err
-		}
-		isLast := len(entries) < query.Limit
-		w.passEntries(ctx, chain, position.Interval, entries, isLast)
-		if isLast {
-			return nil
-		}
-		query.After = entries[len(entries)-1].Name
-	}
-}
-
-// passEntries waits until the caller of WatchObjects takes the objects of entries. If isLast, they end interval.
-func (w *objectWatch) passEntries(ctx context.Context, chain uint32, interval protocol.LogInterval, entries []record.Entry, isLast bool) {
-	// The caller also looks for added chains.
-	defer w.signal.Notify()
-	page := eventPage{taken: w.client.runtime.NewSignal()}
-	for index := range entries {
-		if name := entries[index].Name; !strings.HasPrefix(name, SystemDirectory) || strings.HasPrefix(w.namePrefix, SystemDirectory) {
-			id := &ObjectEventID{w.namePrefix, chain, chainPosition{interval, name}}
-			page.events = append(page.events, ObjectEvent{Object: newListedObject(&entries[index]), ID: id})
-		}
-	}
-	if len(page.events) == 0 {
+// passEvents waits until the caller of WatchObjects takes events.
+func (w *objectWatch) passEvents(ctx context.Context, events []ObjectEvent) {
+	if len(events) == 0 {
 		return
 	}
-	if isLast {
-		page.events[len(page.events)-1].ID.position = chainPosition{Interval: protocol.LogInterval{Start: interval.End}}
-	}
+	page := eventPage{events, w.client.runtime.NewSignal()}
 	w.mutex.Lock()
 	w.pages = append(w.pages, page)
 	w.mutex.Unlock()

@@ -21,6 +21,20 @@ A server of 2f5e6884 refuses the request, and a follower then polls as before.
 The position is a log offset for each chain. The objects of one interval are returned by name, both from memory and from the index, so that an interval and a name resume either.
 `Query.Interval` filters a listing by log offset. An older server would ignore it and repeat objects, so the feed needs the map's format.
 
+## Records that are restored behind a position
+
+A record that a backup restores into a waived range has an offset before the cursor, so [v0.6 never returned it](bugs/suspect-object-follower-skips-restored-object.md).
+
+| Option | Result |
+| --- | --- |
+| The client reads the waivers from the projection | Only every 32nd epoch states them, and a server may not apply one |
+| List a range again when its waiver ends | It repeats every object for a subscriber that had passed the range before the loss |
+| The server logs restored records again | A second record of a write-once name, in every chain's format |
+| **A listing names the intervals that it omitted, and the position keeps them** | Chosen. Only a subscriber that has missed records lists them again: at its start, and after each new epoch, since a restored record needs one |
+
+An interval is split at the bounds of a waiver. A partial pack still has known names, so its interval keeps 8 bytes for each that was returned. The position shrinks again once the range is restored.
+The lost end of a log never returns, and is not kept. A restored name may have been written again, so each is compared with a listing of that name.
+
 ## Measurements
 
 With TLS, on 3 cores of a shared machine that also ran all servers. Figures are separate runs.
@@ -40,4 +54,4 @@ The probable cause of that miss is that a large read leaves only a silent tail, 
 
 - A subscriber to objects that is sent to the index reads the catalog's rows of its name prefix, not only the new ones. That happens after each new epoch and each restart.
 - A scan and a position of frames have an entry for each file of the prefix.
-- A record that is restored into a waived log has an offset before the cursor, so a subscriber to objects that has passed it does not get it.
+- A position of v0.6, or one that a server of v0.6 advanced, does not know the waived losses that it has passed.

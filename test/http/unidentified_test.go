@@ -3,14 +3,19 @@
 package http_test
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
@@ -128,4 +133,46 @@ func TestEveryInterfaceFlagsAWaivedLoss(t *testing.T) {
 		}
 	}
 	c.expectHeader(c.expectStatus(http.StatusCreated, "PUT", "/v1/objects/lab/lost", []byte("other")), lossHeader, "")
+}
+
+func TestFeedReportsAWaivedLossThatFollowsItsHeader(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{Chains: 2, RegistryNodes: 1}))
+	for index := range 40 {
+		c.PutObject(t, fmt.Sprint("lab/", index), []byte("content"))
+	}
+	// Only servers 0 to 2, which are chain 0, lose their files.
+	listFiles := func(pattern string) []string {
+		return slices.DeleteFunc(c.listDiskFiles(pattern), func(path string) bool { return path >= filepath.Join(c.Directory(), "server-3") })
+	}
+	lostPaths := listFiles("logs/*")
+	c.restartWithout(nil)
+	c.WaitForRecovery(t)
+	c.restartWithout(append(lostPaths, listFiles("catalog-*")...))
+	testutil.WaitUntilTrue(t, "the loss is waived", func() bool {
+		exitCode, _, _ := c.runCommand("admin", "declare-lost", "range", "0", "--waive-proof")
+		return exitCode == 0
+	})
+	c.WaitForRecovery(t)
+
+	signalChain := func(signal syscall.Signal) {
+		for index := range 3 {
+			testutil.RequireNoError(t, c.Signal(fmt.Sprint("server-", index), signal))
+		}
+	}
+	nodes := c.Nodes()
+	c.URL = "http://" + nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == "server-3" })].HTTPAddress
+	c.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/lab/?format=json", nil)
+	signalChain(syscall.SIGSTOP)
+	opened, err := c.openRequest(http.MethodGet, "/v1/new-objects/lab/", nil)
+	signalChain(syscall.SIGCONT)
+	testutil.RequireNoError(t, err)
+	defer opened.Body.Close()
+	defer time.AfterFunc(time.Minute, func() { opened.Body.Close() }).Stop()
+	for lines := bufio.NewScanner(opened.Body); lines.Scan(); {
+		if lines.Text() == `{"has_unidentified_loss":true}` {
+			return
+		}
+	}
+	t.Errorf("the response with status %d and %s=%q has no line for the loss", opened.StatusCode, lossHeader, opened.Header.Get(lossHeader))
 }

@@ -32,7 +32,7 @@ var openBugs = []bug{
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
-	{id: "repeat-1", script: "repeat_resumed_cat_after_restore"},
+	{id: "repeat-1", script: "go_test_shows_open_bug", argument: "./client TestResumedCatRepeatsNoBlobWhoseCopyAppearsLongAfterIt", isDeterministic: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 
 	// Registry, servers and upgrades

@@ -3,6 +3,7 @@ package main
 func nameWriterTest(name string) testID { return testID{"internal/client/streamwriter", name} }
 
 var (
+	lostReturnedCopy  = testID{"client", "TestResumedCatRepeatsNoBlobWhoseReturnedCopyIsLost"}
 	assemblyScripts   = testID{"internal/client/assembly", "TestScripts"}
 	spoolCrashes      = nameWriterTest("TestEveryFrameIsStoredOnceAfterACrashAtEachStep")
 	restartedStreams  = testID{"internal/testing/simulation", "TestStreamsWithFrequentRestarts"}
@@ -61,7 +62,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "if errors.Is(err, protocol.DataLost) &&", "if false &&"},
 	}},
 	{"R30", "A reader ignores the other copies of a lost part", testID{"client", "TestCatReadsAnotherCopyOfALostPart"}, []edit{
-		{"../client/lostparts.go", "isLost && found.IsPart()", "isLost && false"},
+		{"../client/lostparts.go", "; isLost {", "; isLost && false {"},
 	}},
 	{"R30", "A successor is returned beyond a lost part", lostPartStop, []edit{
 		{"client/assembly/assembler.go", "&lineage{w.predecessor, a.writers[w.predecessor.Writer].predecessors}", "&lineage{w.predecessor, nil}"},
@@ -133,6 +134,24 @@ var _ = registerMutants([]mutant{
 	{"R32", "A spool grows beyond its limit", nameWriterTest("TestFullSpoolBlocksAndDropsNothing"), []edit{
 		{"client/streamwriter/spooling.go", "return s.usedBytes+requiredBytes <= config.LimitBytes", "return true"},
 	}},
+	{"R33", "A subscription starts without the chain that its epoch names", testID{"client", "TestSubscriptionWaitsForTheMapThatAnEpochNames"}, []edit{
+		{"../client/watch.go", "if m.ChainsVersion >= projection.MapVersion {", "if true {"},
+	}},
+	{"R33", "A subscriber skips a restored object", nameScript("TestR33SubscriberGetsOnlyTheRestoredObjectsOfAPartialPack"), []edit{
+		{"server/tail/tail.go", "if response.HasUnidentifiedLoss && list.AcceptsWaivedIntervals {", "if false {"},
+	}},
+	{"R33", "A subscriber gets a restored object that was written again", nameScript("TestR33SubscriberGetsAnObjectThatIsRestoredBehindItsPosition"), []edit{
+		{"../client/watchchain.go", "if current.Name == entry.Name &&", "if false &&"},
+	}},
+	{"R33", "A frame waits for the scan of a failed chain", nameScript("TestR33FrameWaitsForNoOtherChainAfterAnEpochChange"), []edit{
+		{"../client/follow.go", "if f.isScanning && f.hasNewEpoch.Load() {", "if false {"},
+	}},
+	{"R33", "A position lacks the dropped copy of a blob", lostReturnedCopy, []edit{
+		{"../client/catreader.go", "r.merger.OnCopy = r.addCopy", ""},
+	}},
+	{"R33", "A position forgets its last blobs", lostReturnedCopy, []edit{
+		{"../client/position.go", "s.lostBlobs = lostBlobs", ""},
+	}},
 	{"R31", "An older reader gets parts", nameScript("TestR31OnlyAReaderOfStreamsGetsAPartWithItsReceiptCount"), []edit{
 		{"wire/protocol/stream.go", "if r.AcceptsStreamParts ||", "if true ||"},
 	}},
@@ -164,10 +183,10 @@ var _ = registerMutants([]mutant{
 		{"../client/watch.go", "m.after.Compare(w.quietStart) < 0 || update.interval.End.Compare(w.cursor) <= 0", "false"},
 	}},
 	{"R33", "A resumed subscriber skips the rest of an interval", restartedStreams, []edit{
-		{"../client/watchobjects.go", "w.listInterval(ctx, chain, position)\n}", "nil\n}"},
+		{"../client/watchobjects.go", "o.listIntervals(ctx, 0)", "nil"},
 	}},
 	{"R33", "A listing ignores its interval", restartedStreams, []edit{
-		{"../client/watchobjects.go", " Interval: position.Interval, IsBrief", " IsBrief"},
+		{"../client/watchchain.go", " Interval: interval, IsBrief", " IsBrief"},
 	}},
 	{"R33", "A subscriber ignores an added chain", nameScript("TestR33SubscriberFollowsAnAddedChain"), []edit{
 		{"../client/watch.go", "\tc := s.client\n\tfor id :=", "\tif len(s.chainSignals) > 0 {\n\t\treturn\n\t}\n\tc := s.client\n\tfor id :="},

@@ -30,6 +30,6 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/superseded.go", " || waiver.MayBeSuperseded(chain, history, &entries[index].Location)", " && chain != nil"},
 	}},
 	{"R8", "A client accepts a page that is not selective", supersededByTime, []edit{
-		{"../client/list.go", "&& !r.response.IsSelective {", "&& false {"},
+		{"../client/list.go", "&& !response.IsSelective {", "&& false {"},
 	}},
 })

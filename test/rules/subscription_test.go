@@ -4,6 +4,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -133,6 +134,41 @@ func TestR33SubscriberFollowsAnAddedChain(t *testing.T) {
 			expectEqual(s, "count of returned blobs", blobCount, expectedCount)
 			isOnAddedChain = strings.HasPrefix(receipt.File, "followed/0001.")
 		}
+	})
+}
+
+func TestR33FrameWaitsForNoOtherChainAfterAnEpochChange(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.appendBlob("first")
+		others := []*machine{s.addMachine("d"), s.addMachine("e"), s.addMachine("f")}
+		s.changeMap(func(next *cluster.Map) { next.AddChain(describeServers(others...)) })
+		s.sleep(observationDuration)
+		stream, err := s.newClient().OpenStream(context.Background(), "followed", client.StreamConfig{})
+		s.requireNoError(err)
+		follower, frameCount := s.newClient(), 0
+		s.control.Go(func() {
+			for _, err := range follower.Cat(context.Background(), "followed", client.Follow()) {
+				s.requireNoError(err)
+				frameCount++
+			}
+		})
+		s.requireNoError(errors.Join(stream.WriteFrame([]byte("frame")), stream.Flush()))
+		s.sleep(settleDuration)
+		for _, m := range others {
+			m.kill()
+		}
+		// The first change starts a scan that waits for the failed chain. The follower misses the push of a frame during the second.
+		s.reorderMembers(s.b, s.a, s.c)
+		s.control.Go(func() {
+			for ; err == nil; s.sleep(10 * time.Millisecond) {
+				err = errors.Join(stream.WriteFrame([]byte("frame")), stream.Flush())
+			}
+		})
+		s.reorderMembers(s.a, s.b, s.c)
+		expectedCount := int(stream.NextFrame())
+		s.sleep(2 * time.Second)
+		expectEqual(s, "the follower has the earlier frames", frameCount >= expectedCount, true)
 	})
 }
 

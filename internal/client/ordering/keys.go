@@ -8,6 +8,9 @@ import (
 // offsetBits holds the offset of any append, since a head starts a new file at 1 GiB.
 const offsetBits = 36
 
+// unknownLocation stands for a write to a reservation beyond offsetBits, which has no copy elsewhere.
+const unknownLocation = copyUnknown + 1
+
 // keyLocations holds the location of the first record of each keyed identity.
 type keyLocations struct {
 	// locations has a file's index in files, plus 1, above offsetBits.
@@ -27,7 +30,15 @@ func (m *Merger) LocateFirstCopy(r *Record) (first Record, hasEarlier bool, err 
 	}
 	k, key := &m.firstCopies, r.computeKeyedIdentity()
 	if location := k.locations.Get(key); location != 0 {
-		return Record{File: k.files[location>>offsetBits-1], Offset: location % (1 << offsetBits), Length: r.Length}, true, k.locations.Err()
+		return k.decodeLocation(location, r.Length), true, k.locations.Err()
+	}
+	k.locations.Set(key, k.encodeLocation(r))
+	return Record{}, false, k.locations.Err()
+}
+
+func (k *keyLocations) encodeLocation(r *Record) uint64 {
+	if r.Offset >= 1<<offsetBits && !r.hasKey() {
+		return unknownLocation
 	}
 	index, isKnown := k.fileIndexes[r.File]
 	if !isKnown {
@@ -35,8 +46,11 @@ func (m *Merger) LocateFirstCopy(r *Record) (first Record, hasEarlier bool, err 
 		k.files = append(k.files, r.File)
 		k.fileIndexes[r.File] = index
 	}
-	k.locations.Set(key, uint64(index+1)<<offsetBits|r.Offset)
-	return Record{}, false, k.locations.Err()
+	return uint64(index+1)<<offsetBits | r.Offset
+}
+
+func (k *keyLocations) decodeLocation(location, length uint64) Record {
+	return Record{File: k.files[location>>offsetBits-1], Offset: location % (1 << offsetBits), Length: length}
 }
 
 // Distinguish makes r, which has a key, a copy only of the records that were distinguished by the same content.

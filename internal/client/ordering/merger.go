@@ -32,16 +32,19 @@ import (
 // Add with its new records, MarkEarlier if NeedsEarlierScans, and then Advance.
 // It is not safe for concurrent use.
 type Merger struct {
+	// OnCopy, unless nil, is told of each plain blob that is dropped. Only the location of original is set.
+	OnCopy func(original, dropped *Record)
+
 	memoryLimit int
 	format      spill.Format[Record]
 	// found holds the current scan, and pending what earlier scans have not released.
 	found, pending *spill.Sorter[Record]
-	// recent and older hold the last memoryLimit to 2*memoryLimit released blobs without
+	// recent and older hold the locations of the last memoryLimit to 2*memoryLimit released blobs without
 	// a key. evicted holds each writer's highest sequence that has left them.
-	recent, older map[identity]bool
+	recent, older map[Identity]uint64
 	evicted       *spill.Map
 	// undecided holds the blobs of the current scan that may have been evicted, with the
-	// value copyUnknown or copyFound. It is empty unless hasUndecided.
+	// value copyUnknown, or the location of an earlier copy. It is empty unless hasUndecided.
 	undecided    *spill.Map
 	hasUndecided bool
 	// keyed is never evicted, because a key has no order that could rule out a copy.
@@ -53,11 +56,8 @@ type Merger struct {
 	deferredUnixNanos int64
 }
 
-// These say whether an earlier scan has a copy of an undecided blob.
-const (
-	copyUnknown = iota + 1
-	copyFound
-)
+// copyUnknown says that no earlier scan is known to have a copy of an undecided blob. It is below every encoded location.
+const copyUnknown = 1
 
 // keyTaken marks a key of which one copy is pending or released. It is below every encoded time.
 const keyTaken = 1
@@ -67,7 +67,7 @@ func encodeKeyTime(r *Record) uint64 { return uint64(max(r.UnixNanos, 0)) + keyT
 // NewMerger returns a merger that keeps up to memoryLimit entries of each collection in memory.
 func NewMerger(memoryLimit int) *Merger {
 	m := &Merger{
-		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: spill.NewMap(memoryLimit),
+		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[Identity]uint64{}, undecided: spill.NewMap(memoryLimit),
 		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
 		firstCopies: keyLocations{locations: spill.NewMap(memoryLimit), fileIndexes: map[string]int{}},
 	}
@@ -100,11 +100,12 @@ func (m *Merger) Add(r Record) error {
 		}
 		m.keyed.Set(key, encodeKeyTime(&r))
 	} else if !r.IsPart() {
-		if m.recent[r.identity()] || m.older[r.identity()] {
+		if location := max(m.recent[r.Identity()], m.older[r.Identity()]); location != 0 {
+			m.reportCopy(location, &r)
 			return nil
 		}
 		if r.Request.Sequence <= m.evicted.Get(r.Request.Writer) {
-			m.undecided.Set(r.hashIdentity(), copyUnknown)
+			m.undecided.Set(r.Identity().Hash(), copyUnknown)
 			m.hasUndecided = true
 		}
 	}
@@ -119,8 +120,8 @@ func (m *Merger) NeedsEarlierScans() bool { return m.hasUndecided }
 
 // MarkEarlier drops the copies of r from the current scan.
 func (m *Merger) MarkEarlier(r Record) {
-	if key := r.hashIdentity(); m.undecided.Get(key) == copyUnknown {
-		m.undecided.Set(key, copyFound)
+	if key := r.Identity().Hash(); m.undecided.Get(key) == copyUnknown {
+		m.undecided.Set(key, m.firstCopies.encodeLocation(&r))
 	}
 }
 
@@ -184,7 +185,11 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 			hasReleasedWriter = true
 		}
 		r := source.Pop()
-		if source == found && m.checkCopy(&r) || !r.hasKey() && !r.IsPart() && r.identity() == last.identity() {
+		if source == found && m.checkCopy(&r) {
+			continue
+		}
+		if r.IsPlainBlob() && r.Identity() == last.Identity() {
+			m.reportCopy(m.firstCopies.encodeLocation(&last), &r)
 			continue
 		}
 		if isLastReleased && r.Request.Writer == last.Request.Writer {
@@ -209,7 +214,12 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 // checkCopy reports whether r is a copy that the window has not dropped, and records its key.
 func (m *Merger) checkCopy(r *Record) bool {
 	if !r.hasKey() {
-		return m.hasUndecided && m.undecided.Get(r.hashIdentity()) == copyFound
+		if !m.hasUndecided {
+			return false
+		}
+		location := m.undecided.Get(r.Identity().Hash())
+		m.reportCopy(location, r)
+		return location > copyUnknown
 	}
 	key := r.computeKeyedIdentity()
 	if m.keyed.Get(key) != encodeKeyTime(r) {
@@ -231,7 +241,13 @@ func (m *Merger) rememberBlob(r *Record) {
 			}
 		}
 		m.older = m.recent
-		m.recent = make(map[identity]bool, m.memoryLimit)
+		m.recent = make(map[Identity]uint64, m.memoryLimit)
 	}
-	m.recent[r.identity()] = true
+	m.recent[r.Identity()] = m.firstCopies.encodeLocation(r)
+}
+
+func (m *Merger) reportCopy(location uint64, r *Record) {
+	if m.OnCopy != nil && location > unknownLocation {
+		m.OnCopy(new(m.firstCopies.decodeLocation(location, r.Length)), new(*r))
+	}
 }

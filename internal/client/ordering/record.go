@@ -36,19 +36,23 @@ func (r *Record) IsPart() bool { return r.Attributes != "" }
 
 func (r *Record) hasKey() bool { return r.Key != record.Digest{} }
 
-// identity is equal for the copies of one blob that has no key.
-type identity struct {
+// IsPlainBlob reports whether r has no key and is no part, so that its copies are the records with its Identity.
+func (r *Record) IsPlainBlob() bool { return !r.hasKey() && !r.IsPart() }
+
+// Identity is equal for the copies of one blob that has no key.
+type Identity struct {
 	request  record.RequestID
 	length   uint64
 	checksum checksum.Sum
 }
 
-func (r *Record) identity() identity { return identity{r.Request, r.Length, r.Checksum} }
+// Identity returns what r shares with its copies.
+func (r *Record) Identity() Identity { return Identity{r.Request, r.Length, r.Checksum} }
 
-// hashIdentity returns identity as a key of a spill.Map.
-func (r *Record) hashIdentity() spill.Key {
-	fields := codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(nil, r.Request.Sequence), r.Length), uint64(r.Checksum))
-	return record.ComputeKey(string(r.Request.Writer[:]), string(fields))
+// Hash returns i as a key of a spill.Map. Positions store its first bytes, so it must not change.
+func (i Identity) Hash() spill.Key {
+	fields := codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(nil, i.request.Sequence), i.length), uint64(i.checksum))
+	return record.ComputeKey(string(i.request.Writer[:]), string(fields))
 }
 
 // computeKeyedIdentity returns what a record with a key shares with its copies.

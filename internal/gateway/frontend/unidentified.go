@@ -20,6 +20,11 @@ func (x *Exchange) watchLosses() {
 // HasUnidentifiedLoss reports whether an answer that the response depends on may omit the records of a waived loss.
 func (x *Exchange) HasUnidentifiedLoss() bool { return x.hasUnidentifiedLoss.Load() }
 
+// IsLossUnreported reports whether HasUnidentifiedLoss has become true after the header was sent.
+func (x *Exchange) IsLossUnreported() bool {
+	return x.isCommitted && x.HasUnidentifiedLoss() && x.Header.Get(lossHeader) == ""
+}
+
 // SelectListedSize returns the size of object for a listing that cannot mark it as unreadable.
 // That is never 0 for such an object, since a client would then create an empty copy without a request.
 func SelectListedSize(object client.Object) int64 {

@@ -65,6 +65,8 @@ type feedWriter struct {
 	// isInLine is true while a line is incomplete.
 	isInLine, hasNewLines bool
 	positionTime          time.Time
+	// hasLossLine is true once the response has said that it may omit the records of a waived loss.
+	hasLossLine bool
 }
 
 // writtenItem describes what a subscription has just written of an item.
@@ -99,6 +101,7 @@ func serveFeed[Item any](x *exchange, position any, open func(context.Context) i
 func (w *feedWriter) writeItem(write func() (writtenItem, error)) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.writeLossLine()
 	written, err := write()
 	w.isInLine, w.hasNewLines = written.isInLine, true
 	if err != nil || written.isInLine || written.hasReadySuccessor {
@@ -123,8 +126,17 @@ func (w *feedWriter) writePositions(ctx context.Context) (err error) {
 	return err
 }
 
+// writeLossLine reports a waived loss that a chain has named after the header was sent. The caller holds mutex.
+func (w *feedWriter) writeLossLine() {
+	if !w.isInLine && !w.hasLossLine && w.x.IsLossUnreported() {
+		_, _ = w.output.WriteString("{\"has_unidentified_loss\":true}\n") // The next write repeats its error.
+		w.hasLossLine = true
+	}
+}
+
 // flush sends the buffered lines, followed by the position if that is due. The caller holds mutex.
 func (w *feedWriter) flush() error {
+	w.writeLossLine()
 	if age := time.Since(w.positionTime); age >= keepAliveInterval || w.hasNewLines && age >= positionInterval/2 {
 		encoded, err := encodePosition(w.position)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -65,8 +66,30 @@ type Result struct {
 	Entries []record.Entry
 	// HasUnidentifiedLoss is true if Entries are complete only by a waiver.
 	HasUnidentifiedLoss bool
+	// Waived has the log ranges of that loss.
+	Waived []protocol.LogRanges
 	// MayBeSuperseded is true if the name or key of the first entry may have been written again on a later owner of its slot.
 	MayBeSuperseded bool
+}
+
+// AddLoss adds the waived loss of other to r.
+func (r *Result) AddLoss(other Result) {
+	r.HasUnidentifiedLoss = r.HasUnidentifiedLoss || other.HasUnidentifiedLoss
+	for _, log := range other.Waived {
+		r.Waived = addLogRanges(r.Waived, log.Epoch, log.Ranges)
+	}
+}
+
+// ListWaivedIntervals returns protocol.ListResponse.WaivedIntervals. The lost end of a log never becomes visible.
+func (r *Result) ListWaivedIntervals(history *cluster.History) []protocol.LogInterval {
+	intervals := []protocol.LogInterval{}
+	for _, waived := range r.Waived {
+		log := history.FindID(waived.Epoch)
+		for _, lost := range waived.Ranges.Intersect(rangeset.Set{{End: history.VisibleLength(log, cluster.UnknownEnd)}}) {
+			intervals = append(intervals, protocol.LogInterval{Start: protocol.LogCursor{Log: log, Offset: lost.Start}, End: protocol.LogCursor{Log: log, Offset: lost.End}})
+		}
+	}
+	return intervals
 }
 
 // Find is FindResult for a caller that needs only the entries.
@@ -152,7 +175,7 @@ func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
 		// The row of a lost run shows that the name or key is taken, whatever another catalog says.
 		isContradicted := len(losses) > 0 && len(response.Entries) == 0 && (search.Kind == protocol.QueryObject || len(response.Gaps) > 0)
 		if page == nil && !isTruncated && !isContradicted && len(provisional) == 0 && search.isCoveredBy(&response) {
-			result := Result{Entries: response.Entries, HasUnidentifiedLoss: len(response.Gaps) > 0}
+			result := Result{Entries: response.Entries, HasUnidentifiedLoss: len(response.Gaps) > 0, Waived: response.Gaps}
 			if !hasUnreadableEntry(result.Entries) {
 				return result, nil
 			}

@@ -254,6 +254,9 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 		}
 		response := protocol.ListResponse{Entries: page.Entries, HasUnidentifiedLoss: page.HasUnidentifiedLoss && list.AcceptsUnidentifiedLoss}
 		response.IsSelective = !list.Query.Times.IsZero() && t.Finder.AreFinal(view.History, page.Entries)
+		if response.HasUnidentifiedLoss && list.AcceptsWaivedIntervals {
+			response.WaivedIntervals = page.ListWaivedIntervals(view.History)
+		}
 		request.Reply(response.Append(nil), nil)
 		return nil
 	})
@@ -269,7 +272,7 @@ func (t *Tail) findPage(view *epoch.View, search lookup.Search, includesSystem b
 		if err != nil {
 			return lookup.Result{}, err
 		}
-		page.HasUnidentifiedLoss = page.HasUnidentifiedLoss || found.HasUnidentifiedLoss
+		page.AddLoss(found)
 		omittedCount := 0
 		for _, entry := range found.Entries {
 			search.After = entry.Name

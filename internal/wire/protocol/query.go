@@ -80,6 +80,8 @@ type ListRequest struct {
 	// AcceptsUnidentifiedLoss states that the client handles ListResponse.HasUnidentifiedLoss. Without it, such
 	// a listing of files or chunks is DataLost, because it could make a stream or a file seem shorter.
 	AcceptsUnidentifiedLoss bool `json:"accepts_unidentified_loss,omitempty"`
+	// AcceptsWaivedIntervals asks for ListResponse.WaivedIntervals. A server of v0.6 ignores it.
+	AcceptsWaivedIntervals bool `json:"accepts_waived_intervals,omitempty"`
 	// AcceptsStreamParts states that the client applies the rules for a record.Part. Without it, a page that has one is refused.
 	AcceptsStreamParts bool  `json:"accepts_stream_parts,omitempty"`
 	Query              Query `json:"query"`
@@ -93,10 +95,14 @@ type ListResponse struct {
 	// IsSelective answers a query with Times. It states that no record that this or another chain has omitted
 	// can replace an entry. Without it, as from an earlier release, the client repeats the listing without Times.
 	IsSelective bool
+	// WaivedIntervals is nil unless it was requested and HasUnidentifiedLoss. It has, in log order, the ranges
+	// whose omitted records can still be restored. Each lies in one log.
+	WaivedIntervals []LogInterval
 }
 
-// These precede the entries if HasUnidentifiedLoss or IsSelective, in this order. No record starts with them.
-const unidentifiedLossMarker, selectiveMarker = 0, 0xff
+// These precede the entries if HasUnidentifiedLoss, IsSelective or WaivedIntervals, in this order. No record starts with them.
+// The last is followed by a count (varint), and each interval's epoch (varint), its checksum (8) and two offsets (varints).
+const unidentifiedLossMarker, selectiveMarker, waivedIntervalsMarker = 0, 0xff, 0xfe
 
 // Append appends the binary form of r to data: each entry's record and time.
 func (r *ListResponse) Append(data []byte) []byte {
@@ -107,6 +113,13 @@ func (r *ListResponse) Append(data []byte) []byte {
 	}
 	if r.IsSelective {
 		data = append(data, selectiveMarker)
+	}
+	if r.WaivedIntervals != nil {
+		data = codec.AppendVarint(append(data, waivedIntervalsMarker), uint64(len(r.WaivedIntervals)))
+	}
+	for _, interval := range r.WaivedIntervals {
+		data = codec.AppendUint64(codec.AppendVarint(data, interval.Start.Log.Number), interval.Start.Log.Checksum)
+		data = codec.AppendVarint(codec.AppendVarint(data, interval.Start.Offset), interval.End.Offset)
 	}
 	for _, entry := range r.Entries {
 		entry.Kind = max(entry.Kind, record.KindAppend) // A file or a directory has no kind.
@@ -119,7 +132,12 @@ func (r *ListResponse) Append(data []byte) []byte {
 func (r *ListResponse) Decode(body []byte) error {
 	body, r.HasUnidentifiedLoss = bytes.CutPrefix(body, []byte{unidentifiedLossMarker})
 	body, r.IsSelective = bytes.CutPrefix(body, []byte{selectiveMarker})
+	body, hasIntervals := bytes.CutPrefix(body, []byte{waivedIntervalsMarker})
 	decoder := codec.NewDecoder(body)
+	r.WaivedIntervals = nil
+	if hasIntervals {
+		r.WaivedIntervals = readLogIntervals(decoder)
+	}
 	for r.Entries = nil; len(decoder.Remaining()) > 0 && len(r.Entries) < MaxQueryLimit; {
 		var entry record.Entry
 		readRecord(decoder, &entry.Record)
@@ -127,4 +145,13 @@ func (r *ListResponse) Decode(body []byte) error {
 		r.Entries = append(r.Entries, entry)
 	}
 	return finishDecoding(decoder, "list response")
+}
+
+func readLogIntervals(decoder *codec.Decoder) []LogInterval {
+	intervals := []LogInterval{}
+	for count := decoder.ReadVarint(); count > 0 && decoder.Err() == nil; count-- {
+		log := cluster.EpochID{Number: decoder.ReadVarint(), Checksum: decoder.ReadUint64()}
+		intervals = append(intervals, LogInterval{LogCursor{log, decoder.ReadVarint()}, LogCursor{log, decoder.ReadVarint()}})
+	}
+	return intervals
 }
