@@ -23,7 +23,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
-// agentMemoryLimitBytes makes the collector keep the agent below 1 GiB, unless GOMEMLIMIT is set.
+// agentMemoryLimitBytes makes the collector keep the agent below 1 GiB, unless GOMEMLIMIT is set or its cgroup has less.
 const agentMemoryLimitBytes = 850 << 20
 
 type mirrorOperatorCommands struct {
@@ -132,7 +132,7 @@ func (f *agentFlags) loadAgentConfig(env *environment) (agent.Config, error) {
 		return agent.Config{}, err
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(agentMemoryLimitBytes)
+		debug.SetMemoryLimit(min(agentMemoryLimitBytes, debug.SetMemoryLimit(-1)))
 	}
 	config.Logger = (&nodeFlags{Name: f.Name, LogLevel: f.LogLevel, LogFormat: f.LogFormat}).installLogger(env)
 	return config, nil

@@ -55,3 +55,28 @@ func FuzzParseAgents(f *testing.F) {
 		}
 	})
 }
+
+func TestS3SecretMayContainCommentCharacters(t *testing.T) {
+	const alphabet = "aZ0/+=#;%()\\"
+	for seed := range uint64(200) {
+		random, expected := rand.New(rand.NewPCG(seed, 0)), "s"
+		for range random.IntN(20) {
+			expected += string(alphabet[random.IntN(len(alphabet))])
+		}
+		for _, lineEnd := range []string{"\n", "\r\n", " # a comment\n"} {
+			content := "\ufeff[default]\naws_secret_access_key = " + expected + lineEnd + "aws_access_key_id=id" + lineEnd
+			if id, actual := parseS3Credentials([]byte(content)); id != "id" || actual != expected {
+				t.Fatalf("seed=%d: parseS3Credentials(%q) = %q, %q", seed, content, id, actual)
+			}
+		}
+	}
+}
+
+func FuzzParseS3Credentials(f *testing.F) {
+	f.Add([]byte("[default]\naws_access_key_id = id\naws_secret_access_key = a#b\n"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if _, secret := parseS3Credentials(content); len(secret) > 3*len(content) {
+			t.Errorf("the secret has %d bytes, but the file only %d", len(secret), len(content))
+		}
+	})
+}

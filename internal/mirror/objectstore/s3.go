@@ -2,8 +2,12 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +18,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -27,12 +32,14 @@ const (
 	// maxIdleConnections exceeds the agent's concurrent requests.
 	maxIdleConnections = 64
 	// attemptCount is small, because the agent repeats every operation itself and reports the failures.
-	attemptCount = 2
+	attemptCount  = 2
+	defaultRegion = "us-east-1"
 )
 
 // S3Config locates a bucket.
 type S3Config struct {
 	// Location is s3://BUCKET or s3://BUCKET/PREFIX, and Endpoint the URL of the service.
+	// An empty Region is that of an Amazon endpoint, or else defaultRegion.
 	Location, Endpoint, Region   string
 	AccessKeyID, SecretAccessKey string
 	// Timeout is how long a request may transfer nothing. Zero selects the default.
@@ -46,7 +53,7 @@ type S3 struct {
 	bucket, prefix string
 }
 
-// NewS3 returns a store that connects on first use, and only to config.Endpoint.
+// NewS3 returns a store that connects on first use, and only to config.Endpoint. The library replaces Amazon's global endpoint by the region's.
 func NewS3(config S3Config) (*S3, error) {
 	endpoint, err := url.Parse(config.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" || endpoint.User != nil {
@@ -59,6 +66,12 @@ func NewS3(config S3Config) (*S3, error) {
 	}
 	if s.prefix = strings.Trim(s.prefix, "/"); s.prefix != "" {
 		s.prefix += "/"
+	}
+	// The library would send the requests to the host of the region.
+	endpointRegion := s3utils.GetRegionFromURL(*endpoint)
+	region := cmp.Or(config.Region, endpointRegion, defaultRegion)
+	if endpointRegion != "" && region != endpointRegion {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "the S3 region is %q, but the endpoint %s is in %q", region, config.Endpoint, endpointRegion)
 	}
 	timeout := config.Timeout
 	if timeout == 0 {
@@ -73,13 +86,14 @@ func NewS3(config S3Config) (*S3, error) {
 	}
 	// With a region, the library does not look for the bucket's.
 	s.core, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""), Secure: endpoint.Scheme == "https", Region: config.Region,
+		Creds: credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""), Secure: endpoint.Scheme == "https", Region: region,
 		Transport:  &http.Transport{DialContext: dial, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: timeout / 2, DisableCompression: true},
 		MaxRetries: attemptCount,
 	})
 	if err != nil {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "S3 endpoint %s: %v", config.Endpoint, err)
 	}
+	s.core.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	return s, nil
 }
 
@@ -112,6 +126,9 @@ func (s *S3) classifyError(key string, err error) error {
 	switch {
 	case response.StatusCode == http.StatusInsufficientStorage || slices.Contains(fullCodes, response.Code):
 		return protocol.Errorf(protocol.NoSpace, "store %s is full: %s: %v", s, response.Code, err)
+	case response.Code == "InvalidObjectState":
+		return fmt.Errorf("%w: %w", ErrUnreadable, protocol.Errorf(protocol.Unavailable, "store %s has %s in an archived storage class: %v", s, key, err))
+	case response.Code == "RequestTimeTooSkewed":
 	case response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized:
 		return protocol.Errorf(protocol.PermissionDenied, "store %s refuses the credentials for %q: %s: %v", s, key, response.Code, err)
 	case response.Code == minio.NoSuchBucket || response.Code == minio.InvalidBucketName:
@@ -133,6 +150,12 @@ func EstimatePutMemory(sizeBytes uint64) uint64 {
 // The payload is not signed, because every object is read back.
 var putOptions = minio.PutObjectOptions{DisableContentSha256: true}
 
+// computeContentMD5 returns the header without which a bucket with Object Lock refuses an upload.
+func computeContentMD5(data []byte) string {
+	sum := md5.Sum(data)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, key string, content io.Reader) error {
 	part := buffer.Get(smallObjectBytes)
@@ -146,7 +169,7 @@ func (s *S3) Put(ctx context.Context, key string, content io.Reader) error {
 		count += smallObjectBytes
 	}
 	if err == nil && isLast {
-		_, err = s.core.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(part.Bytes[:count]), int64(count), "", "", putOptions)
+		_, err = s.core.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(part.Bytes[:count]), int64(count), computeContentMD5(part.Bytes[:count]), "", putOptions)
 	} else if err == nil {
 		err = s.putParts(ctx, s.prefix+key, part.Bytes, content)
 	}
@@ -171,7 +194,7 @@ func (s *S3) putParts(ctx context.Context, name string, part []byte, content io.
 	}()
 	var parts []minio.CompletePart
 	for count, isLast := len(part), false; count > 0; {
-		options := minio.PutObjectPartOptions{DisableContentSha256: true}
+		options := minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: computeContentMD5(part[:count])}
 		stored, err := s.core.PutObjectPart(ctx, s.bucket, name, uploadID, len(parts)+1, bytes.NewReader(part[:count]), int64(count), options)
 		if err != nil {
 			return err
@@ -196,9 +219,14 @@ func (s *S3) Get(ctx context.Context, key string, offset, lengthBytes int64) (io
 	} else if offset > 0 {
 		_ = options.SetRange(offset, 0) // This means up to the end.
 	}
-	body, _, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, options)
+	body, _, header, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, options)
 	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return http.NoBody, nil
+	}
+	// The bytes from another offset would look like damage.
+	if err == nil && offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+		_ = body.Close() // Nothing was written.
+		return nil, protocol.Errorf(protocol.Unavailable, "store %s, or a proxy before it, ignores the Range header of a request for %s", s, key)
 	}
 	return body, s.classifyError(key, err)
 }
@@ -231,5 +259,10 @@ func (s *S3) ListDirectories(ctx context.Context, directory string) (directories
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, key string) error {
-	return s.classifyError(key, s.core.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
+	err := s.classifyError(key, s.core.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
+	// Amazon answers 204 for an absent object, and Google 404.
+	if errors.Is(err, protocol.NotFound) {
+		return nil
+	}
+	return err
 }

@@ -1,8 +1,11 @@
 package objectstore_test
 
 import (
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -55,6 +58,8 @@ func TestS3NamesTheCauseOfARefusal(t *testing.T) {
 		{http.StatusBadRequest, "XMinioAdminBucketQuotaExceeded", "is full", protocol.NoSpace},
 		{http.StatusForbidden, "QuotaExceeded", "is full", protocol.NoSpace},
 		{http.StatusForbidden, "SignatureDoesNotMatch", "refuses the credentials", protocol.PermissionDenied},
+		{http.StatusForbidden, "RequestTimeTooSkewed", "the cause", protocol.Unavailable},
+		{http.StatusForbidden, "InvalidObjectState", "archived storage class", protocol.Unavailable},
 		{http.StatusNotFound, "NoSuchBucket", "does not exist", protocol.InvalidArgument},
 		{http.StatusBadRequest, "Other", "the cause", protocol.Unavailable},
 	} {
@@ -65,6 +70,42 @@ func TestS3NamesTheCauseOfARefusal(t *testing.T) {
 		if err := store.Put(t.Context(), "key", strings.NewReader("x")); !errors.Is(err, testCase.expected) || !strings.Contains(err.Error(), testCase.fragment) {
 			t.Errorf("%s: Put = %v, expected %v with %q", testCase.code, err, testCase.expected, testCase.fragment)
 		}
+	}
+}
+
+func TestS3DeletesAnAbsentObject(t *testing.T) {
+	store := startMockBucket(t, 0, func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(response, "<Error><Code>NoSuchKey</Code></Error>")
+	})
+	testutil.RequireNoError(t, store.Delete(t.Context(), "key"))
+}
+
+func TestS3RefusesAResponseThatIgnoresTheRange(t *testing.T) {
+	store := startMockBucket(t, 0, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		fmt.Fprint(response, "the whole object")
+	})
+	if _, err := store.Get(t.Context(), "key", 4, 5); !errors.Is(err, protocol.Unavailable) || !strings.Contains(err.Error(), "Range") {
+		t.Errorf("Get = %v, expected an error that names the header", err)
+	}
+}
+
+func TestS3SendsTheChecksumThatObjectLockNeeds(t *testing.T) {
+	store := startMockBucket(t, 0, func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		sum := md5.Sum(body)
+		switch {
+		case request.URL.Query().Has("uploads"):
+			fmt.Fprint(response, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		case request.Method == http.MethodPost:
+			fmt.Fprint(response, "<CompleteMultipartUploadResult><Bucket>bucket</Bucket></CompleteMultipartUploadResult>")
+		case request.Header.Get("Content-MD5") != base64.StdEncoding.EncodeToString(sum[:]):
+			response.WriteHeader(http.StatusBadRequest)
+		}
+	})
+	for _, sizeBytes := range []int{1, 17 << 20} {
+		testutil.RequireNoError(t, store.Put(t.Context(), "key", strings.NewReader(strings.Repeat("x", sizeBytes))))
 	}
 }
 
@@ -83,6 +124,7 @@ func TestS3RequestWithoutProgressFails(t *testing.T) {
 func TestNewS3RefusesAnInvalidLocation(t *testing.T) {
 	for _, config := range []objectstore.S3Config{
 		{Location: "s3://", Endpoint: "http://127.0.0.1:1"}, {Location: "s3://bucket"}, {Location: "s3://bucket", Endpoint: "127.0.0.1:1"},
+		{Location: "s3://bucket", Endpoint: "https://s3.eu-west-1.amazonaws.com", Region: "us-east-1"},
 		{Location: "s3://bucket", Endpoint: "http://127.0.0.1:1/bucket"}, {Location: "s3://bucket", Endpoint: "http://id:secret@127.0.0.1:1"},
 	} {
 		if _, err := objectstore.NewS3(config); !errors.Is(err, protocol.InvalidArgument) || strings.Contains(err.Error(), "secret") {
