@@ -64,6 +64,10 @@ func (f *clientFlags) withClient(run func(store *client.Client) error) error {
 	if err != nil {
 		return err
 	}
+	return withConfiguredClient(config, run)
+}
+
+func withConfiguredClient(config client.Config, run func(store *client.Client) error) error {
 	store, err := client.New(config)
 	if err != nil {
 		return err

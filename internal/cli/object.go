@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 type objectCommands struct {
@@ -29,9 +30,15 @@ type transferFlags struct {
 
 // withPlainCopier calls run with a copier that prints its failures and warnings to messages.
 func (f *clientFlags) withPlainCopier(messages io.Writer, run func(*transfer.Copier) error) error {
-	return f.withClient(func(store *client.Client) error {
+	config, err := f.loadConfig()
+	if err != nil {
+		return err
+	}
+	claims, _ := security.ParseClaims(config.Token) // It fails only without a token, which has no scopes.
+	return withConfiguredClient(config, func(store *client.Client) error {
 		return run(&transfer.Copier{
 			Client:    store,
+			Scopes:    claims.ListScopes(),
 			OnFailure: func(err error) { fmt.Fprintln(messages, formatError(err)) },
 			OnWarning: func(err error) { fmt.Fprintln(messages, "warning:", err) },
 		})

@@ -10,7 +10,10 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
 func testCompareSeesChangeDuringWait(s *shell) {
@@ -67,6 +70,11 @@ func testNameIsObjectOrDirectory(s *shell) {
 	testutil.RequireNoError(s, err)
 	s.run("put", "notes", "both/run")
 	s.run("put", "-r", "run", "both/run")
+
+	// An object that has the name of a directory does not block that directory.
+	s.run("put", "notes", "both/run/new")
+	s.newMarkerSync("run", "both/run/next").requireSuccess()
+	s.startCommand("put", "notes", "both/run/new/a").requireExit("written", `below the object "both/run/new"`)
 }
 
 func TestSyncRestoresARecordedRunThatNoServerCanRead(t *testing.T) {
@@ -80,4 +88,28 @@ func TestSyncRestoresARecordedRunThatNoServerCanRead(t *testing.T) {
 	testutil.WaitUntilTrue(t, "the chain reports unreadable bytes", func() bool { return len(s.connect().ListUnreadableBytes(t.Context())) > 0 })
 	s.startCommand(s.newRunsSync("lab").Args[1:]...).requireExit("")
 	checkEqual(t, "the file is readable", s.run("get", "lab/run/reads", "-") == content, true)
+}
+
+func TestNameCheckStaysInTheScope(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, clustertest.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))
+	s.issueToken(access.RoleAppend, "lab/sequencer")
+	s.writeFiles(map[string]string{"run/done": ""})
+	newCommand := func(arguments string) *command {
+		return s.newCommand(append(strings.Fields(arguments), "--ca-file", s.cluster.CAFile(), "--token-file", "append")...)
+	}
+	newCommand("put run/done lab/sequencer/file").requireSuccess()
+	newCommand("sync run lab/sequencer/run --marker done --settle 0s").requireSuccess()
+	newCommand("put run/done lab/sequencer/run").requireFailure("written", "is a directory")
+	newCommand("put run/done outside").requireFailure("permission denied")
+	testutil.WaitUntilTrue(t, "a server logs the last refusal", func() (isLogged bool) {
+		for _, node := range s.cluster.Nodes() {
+			log := localcluster.ReadLogTail(s.cluster.LogPath(node.Name), 1000)
+			if strings.Contains(log, " name=lab ") || strings.Contains(log, " name=lab/.sync-run ") {
+				t.Fatalf("%s has logged a refusal above the scope: %s", node.Name, log)
+			}
+			isLogged = isLogged || strings.Contains(log, " name=outside ")
+		}
+		return isLogged
+	})
 }

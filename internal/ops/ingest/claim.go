@@ -69,6 +69,9 @@ func (s *syncer) findListsOrVacancy(ctx context.Context) (storedLists, error) {
 // checkVacant fails if NAME has objects, or lies in the NAME of another run that the token covers.
 func (s *syncer) checkVacant(ctx context.Context) error {
 	for parent := path.Dir(s.Name); parent != "."; parent = path.Dir(parent) {
+		if !s.Copier.CoversName(parent) {
+			break
+		}
 		_, err := s.Copier.Client.StatObject(ctx, parent+"/"+runlist.FormatName(0))
 		if err == nil {
 			return protocol.Errorf(protocol.Written, "%q lies in the run %q; choose another NAME, or add --merge to store it there", s.Name, parent)

@@ -29,29 +29,32 @@ type nameChecker struct {
 
 // directoryState is what was proven about a directory before the first name below it was checked.
 type directoryState struct {
-	// objectName is the directory or a parent, if that is an object.
+	// objectName is the directory or a parent, if that is an object with nothing below it.
 	objectName string
 	isEmpty    bool
 }
 
-// CheckName fails with Written if name is new, and proven to be a directory or to lie below an object.
+// CheckName fails with Written if name is new, and proven to be a directory or to be the first name below an object.
 // What the token may not see, or the cluster cannot answer, proves nothing. tree may be zero.
 func (c *Copier) CheckName(ctx context.Context, tree Tree, name string) error {
 	checker := tree.names
 	if checker == nil {
 		checker = &nameChecker{}
 	}
-	if checker.isPaused() || protocol.ValidateName(name) != nil {
+	if checker.isPaused() || protocol.ValidateName(name) != nil || !c.CoversName(name) {
 		return nil
 	}
-	parent := checker.examineDirectory(ctx, c.Client, path.Dir(name), tree.names != nil)
+	parent := checker.examineDirectory(ctx, c, path.Dir(name), tree.names != nil)
 	if parent.isEmpty && parent.objectName == "" && !checker.hasDirectory(name) {
 		return nil
 	}
 	// Repeats succeed. The upload reports any other error.
 	if isNew := checker.prove(ctx, func(ctx context.Context) (bool, error) {
 		_, err := c.Client.StatObject(ctx, name)
-		return errors.Is(err, client.ErrNotFound), nil
+		if errors.Is(err, client.ErrNotFound) {
+			return true, nil
+		}
+		return false, err
 	}); !isNew {
 		return nil
 	}
@@ -65,8 +68,8 @@ func (c *Copier) CheckName(ctx context.Context, tree Tree, name string) error {
 }
 
 // examineDirectory asks the cluster once for each directory. A test of emptiness spares each file of a tree its own.
-func (n *nameChecker) examineDirectory(ctx context.Context, store *client.Client, directory string, testsEmptiness bool) directoryState {
-	if directory == "." {
+func (n *nameChecker) examineDirectory(ctx context.Context, c *Copier, directory string, testsEmptiness bool) directoryState {
+	if directory == "." || !c.CoversName(directory) {
 		return directoryState{}
 	}
 	n.mutex.Lock()
@@ -76,17 +79,19 @@ func (n *nameChecker) examineDirectory(ctx context.Context, store *client.Client
 	getState := n.directories[directory]
 	if getState == nil {
 		getState = sync.OnceValue(func() directoryState {
-			state := n.examineDirectory(ctx, store, path.Dir(directory), testsEmptiness)
-			if state.objectName == "" && n.prove(ctx, func(ctx context.Context) (bool, error) {
-				_, err := store.StatObject(ctx, directory)
+			state := n.examineDirectory(ctx, c, path.Dir(directory), testsEmptiness)
+			isObject := state.objectName == "" && n.prove(ctx, func(ctx context.Context) (bool, error) {
+				_, err := c.Client.StatObject(ctx, directory)
 				return true, err
-			}) {
-				state.objectName = directory
-			}
-			state.isEmpty = state.isEmpty || testsEmptiness && n.prove(ctx, func(ctx context.Context) (bool, error) {
-				hasObjects, err := store.HasObjectsBelow(ctx, directory)
+			})
+			state.isEmpty = state.isEmpty || (testsEmptiness || isObject) && n.prove(ctx, func(ctx context.Context) (bool, error) {
+				hasObjects, err := c.Client.HasObjectsBelow(ctx, directory)
 				return !hasObjects, err
 			})
+			// If the name is both already, a refusal would protect nothing, and would block the directory permanently.
+			if isObject && state.isEmpty {
+				state.objectName = directory
+			}
 			return state
 		})
 		n.directories[directory] = getState
@@ -115,7 +120,8 @@ func (n *nameChecker) prove(ctx context.Context, request func(context.Context) (
 	ctx, cancel := context.WithTimeout(ctx, nameCheckTimeout)
 	defer cancel()
 	isTrue, err := request(ctx)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	// The client may return at the deadline before ctx has expired.
+	if errors.Is(err, context.DeadlineExceeded) || IsOutage(err) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.pauseEnd = time.Now().Add(nameCheckPause)

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var diskFullErrors = []error{syscall.ENOSPC}
+var diskFullErrors = []error{syscall.ENOSPC, syscall.EDQUOT}
 
 // OpenSource opens a file for reading, and lets other processes write, rename and delete it.
 func OpenSource(path string) (*os.File, error) { return os.Open(path) }

@@ -13,7 +13,7 @@ import (
 // shareAll is the sharing mode that restricts no other process. os.Open forbids renames and deletions.
 const shareAll = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
 
-var diskFullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL}
+var diskFullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED}
 
 // OpenSource opens a file for reading, and lets other processes write, rename and delete it.
 // It fails with ErrSourceOpen if a process has opened the file exclusively.

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
 // Progress observes a transfer. It must be safe for concurrent use.
@@ -24,6 +25,8 @@ type Progress interface {
 // Copier runs transfers. Only Client is required.
 type Copier struct {
 	Client *client.Client
+	// Scopes are those of the client's token. None means every name.
+	Scopes []string
 	// Overwrite lets a download replace a local file that has other bytes.
 	Overwrite bool
 	// AssumesClosed lets an upload read a file whose writers are hidden. Otherwise that fails with ErrSourceOpen.
@@ -40,6 +43,11 @@ type Copier struct {
 	Bandwidth      *BandwidthLimit
 
 	checkpointWarning, timeWarning sync.Once
+}
+
+// CoversName reports whether name is in the token's scopes. Servers log a request for any other name as a refusal.
+func (c *Copier) CoversName(name string) bool {
+	return access.Principal{Scopes: c.Scopes}.CoversName(name)
 }
 
 func (c *Copier) warnOnce(once *sync.Once, warning error) {
