@@ -36,6 +36,9 @@ type Seal struct {
 	Length uint64 `json:"length"`
 	// Mark is the highest persist mark that any server has reported, while the seal is provisional and that exceeds Length.
 	Mark uint64 `json:"mark,omitempty"`
+	// Marks holds what each member has reported of its persist marks, by name, while the seal is provisional.
+	// The empty name has a mark without a known owner. v0.6 ignores and drops this field.
+	Marks map[string]ReportedMark `json:"marks,omitempty"`
 	// PendingMembers lists the members of Epoch that may hold a longer log. The seal is
 	// provisional while the list is not empty.
 	PendingMembers []string `json:"unheard,omitempty"`
@@ -45,6 +48,17 @@ type Seal struct {
 	// EmptiedMembers lists those of PendingMembers that have reported after they lost a log disk of Epoch.
 	// They do not know where its log ends, so they are heard only with another member, or with a waiver.
 	EmptiedMembers []string `json:"emptied,omitempty"`
+}
+
+// ReportedMark summarizes one member's reports of its persist marks in one log.
+type ReportedMark struct {
+	// Offset is the highest one.
+	Offset uint64 `json:"offset"`
+	// IsBound is true if the member was heard with intact marks on all its log disks, of which none exceeded Offset.
+	// No receipt lies beyond Offset then, unless those disks had old content.
+	IsBound bool `json:"is_bound,omitempty"`
+	// IsEmptied is true if the member had lost a log disk of the epoch when it was last heard.
+	IsEmptied bool `json:"is_emptied,omitempty"`
 }
 
 // HasHeardMember reports whether s has used the report of a member of epoch, which is its own.

@@ -43,6 +43,7 @@ type Store interface {
 	DiscardProjections(fromNumber uint64) error
 	State(log cluster.EpochID) storage.LogState
 	Write(batches []*batch.Batch) error
+	CreateMarkFiles(log cluster.EpochID)
 	WriteMark(log cluster.EpochID, offset uint64) error
 	FindMark(log cluster.EpochID) uint64
 	RemoveFinalMarks(isFinal func(cluster.EpochID) bool)

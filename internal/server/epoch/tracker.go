@@ -245,6 +245,9 @@ func (t *Tracker) publishView(history *cluster.History) *View {
 }
 
 func (t *Tracker) startReplica(projection *cluster.Projection) *replication.Replica {
+	if projection.HasMarks() && projection.IsWritable() {
+		t.Store.CreateMarkFiles(projection.ID())
+	}
 	return replication.Start(replication.Config{
 		Projection: projection, Index: projection.FindMember(t.Name), Sizes: t.Sizes, IngestLimit: t.IngestLimit,
 		Runtime: t.Runtime, Network: t.Network, Logger: t.Logger,

@@ -24,6 +24,7 @@ type fakeStore struct {
 func (*fakeStore) LoadProjections() (bundles, entries [][]byte)     { return nil, nil }
 func (*fakeStore) LoadProjectionFile(uint64) (bundle, entry []byte) { return nil, nil }
 func (*fakeStore) CloseSegments(cluster.EpochID)                    {}
+func (*fakeStore) CreateMarkFiles(cluster.EpochID)                  {}
 func (*fakeStore) RemoveFinalMarks(func(cluster.EpochID) bool)      {}
 func (*fakeStore) WakeArchiver()                                    {}
 func (s *fakeStore) PutProjection(uint64, []byte) error             { return s.putError }

@@ -56,7 +56,7 @@ type Store interface {
 	Probe() error
 	StartProbes()
 	State(log cluster.EpochID) storage.LogState
-	FindMark(log cluster.EpochID) uint64
+	DescribeMarks(log cluster.EpochID) (highest uint64, intactDiskIDs []string)
 	VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error)
 	ListFragments(log cluster.EpochID, bounds rangeset.Range, excluded rangeset.Set) ([]protocol.Fragment, error)
 	ListInvalidRanges() []protocol.LogRange

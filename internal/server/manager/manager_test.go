@@ -203,5 +203,5 @@ func TestHandoverNeedsFinalSeals(t *testing.T) {
 	}
 }
 
-func (*fakeStore) FindMark(cluster.EpochID) uint64 { return 0 }
-func (*fakeStore) HasSlowLogDisk() bool            { return false }
+func (*fakeStore) DescribeMarks(cluster.EpochID) (uint64, []string) { return 0, nil }
+func (*fakeStore) HasSlowLogDisk() bool                             { return false }

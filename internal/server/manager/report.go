@@ -89,7 +89,8 @@ func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
 		return protocol.LogReport{}, fmt.Errorf("a write has not returned for %v", writerTimeout)
 	}
 	state := store.State(log)
-	report := protocol.LogReport{Watermark: state.RecordedWatermark, Mark: store.FindMark(log)}
+	report := protocol.LogReport{Watermark: state.RecordedWatermark}
+	report.Mark, report.IntactMarkDiskIDs = store.DescribeMarks(log)
 	if replica != nil {
 		report.Watermark = max(report.Watermark, replica.Watermark())
 	}

@@ -103,10 +103,10 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 	var resolution Resolution
 	for index, seal := range ListOpenSeals(history) {
 		var held, corrupt, ambiguous rangeset.Set
-		hasWitness, mark := false, seal.Mark
+		hasWitness, marks := false, loadMarks(seal)
 		if log := chain.Gap.FindLog(seal.Epoch); log != nil {
 			// Its members are gone, and its lost end will cover what they had marked.
-			seal, mark = cluster.Seal{Epoch: seal.Epoch, Length: max(seal.Length, log.Length)}, 0
+			seal, marks = cluster.Seal{Epoch: seal.Epoch, Length: max(seal.Length, log.Length)}, reportedMarks{}
 		}
 		heard := map[string]rangeset.Set{}
 		epoch := history.Find(seal.Epoch)
@@ -115,7 +115,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
 			ambiguous = ambiguous.Union(log.Ambiguous)
 			seal.Length = max(seal.Length, log.Watermark)
-			mark = max(mark, log.Mark)
+			marks.addReport(epoch, report, index, report.HasAllDisks && memberCount >= 2)
 			if report.HasAllDisks {
 				heard[report.Name] = addFragments(log.Held, log.Fragments)
 			}
@@ -136,7 +136,8 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 				seal.PendingMembers, seal.BeyondGap, seal.EmptiedMembers = nil, nil, nil
 			} else if seal.IsFinal() {
 				// No further copy can appear, so the log now extends across the corrupt batches, those that may be
-				// payload bytes, and all that a member has marked as synced: any of them may have a receipt.
+				// payload bytes, and all that every member may have marked as synced: any of them may have a receipt.
+				mark := marks.findRequiredLength(epoch, chain)
 				corrupt = findCorruptRanges(epoch, chain, reports, index).Union(ambiguous).Add(rangeset.Range{End: mark}).Subtract(held)
 				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
 				seal.Length = extension.End
@@ -146,10 +147,9 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		if chain.IsGapOpen(seal.Epoch) {
 			seal = cluster.Seal{Epoch: seal.Epoch, Length: seal.Length, PendingMembers: listMemberNames(epoch)}
 		}
-		// A server that is heard or lost does not report again.
-		seal.Mark = 0
-		if !seal.IsFinal() && mark > seal.Length {
-			seal.Mark = mark
+		seal.Mark, seal.Marks = 0, nil
+		if !seal.IsFinal() {
+			marks.storeIn(&seal)
 		}
 		resolution.Seals = append(resolution.Seals, seal)
 		resolution.Extensions = append(resolution.Extensions, extension)

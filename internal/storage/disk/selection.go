@@ -26,6 +26,11 @@ func (s *Set) SelectLeastLoaded(availableBytes uint64, loads map[*Disk]int) *Dis
 	return s.drawDisk(func(d *Disk) bool { return slices.Contains(candidates, d) && compare(d, candidates[0]) == 0 })
 }
 
+// ListWritableLogDisks returns the usable log disks that have space outside their margin.
+func (s *Set) ListWritableLogDisks() []*Disk {
+	return s.listDisks(func(d *Disk) bool { return d.isUsableLogDisk() && d.space.AvailableBytes > s.MarginBytes() })
+}
+
 // SelectAlternative returns a disk other than current that is not full, or nil.
 func (s *Set) SelectAlternative(current *Disk) *Disk {
 	s.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -56,24 +57,26 @@ func listFiles(d *disk.Disk) (ids []fileID, err error) {
 	return ids, err
 }
 
-func (id fileID) readMark() (uint64, error) {
+// readMark returns the results of decodeSlots.
+func (id fileID) readMark() (offset uint64, isIntact bool, err error) {
 	data, err := disk.ConfirmAbsence(id.disk, func() ([]byte, error) { return id.disk.ReadFile(id.formatPath()) })
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	offset, err := DecodeFile(data, id.log)
+	offset, isIntact, err = decodeSlots(data, id.log)
 	if err != nil {
-		return 0, fmt.Errorf("decode %s: %w", id.formatPath(), err)
+		return 0, false, fmt.Errorf("decode %s: %w", id.formatPath(), err)
 	}
-	return offset, nil
+	return offset, isIntact, nil
 }
 
-// fileWriter is a mark file that this process creates. It is not safe for concurrent use, and takes no write after a failed one.
+// fileWriter writes the marks of one log to one disk. Its user holds lock, and closes the file after a failed write.
 //
 // Invariant: the slot at nextIndex does not have the only copy of the highest mark, so a torn write loses no reported mark.
 type fileWriter struct {
 	fileID
-	// file is nil until the first write.
+	lock platform.Lock
+	// file is nil until the first write, and after closeFile.
 	file      filesystem.File
 	nextIndex int
 }
@@ -115,4 +118,5 @@ func (w *fileWriter) closeFile() {
 	if w.file != nil {
 		_ = w.file.Close() // Every reported mark was synced.
 	}
+	w.file, w.nextIndex = nil, 0
 }

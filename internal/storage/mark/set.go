@@ -27,14 +27,22 @@ type logMarks struct {
 	log     cluster.EpochID
 	highest uint64
 	// files has every known file, including those of writers.
-	files []fileID
+	files []markFile
 	// writers has at most one element per disk.
 	writers   []*fileWriter
 	isWriting bool
+	// creationCount tasks of CreateFiles are running.
+	creationCount int
+}
+
+type markFile struct {
+	fileID
+	// isIntact is true if the latest Load found a valid record in each slot.
+	isIntact bool
 }
 
 // Set holds one server's marks of the logs without a final seal. It is safe for concurrent use, and
-// holds its mutex only while it calls task.Group or the argument of RemoveFinal.
+// holds its mutex only while it calls task.Group or the argument of RemoveFinal. The lock of a fileWriter precedes it.
 type Set struct {
 	config        Config
 	slowDiskCount atomic.Int64
@@ -67,14 +75,27 @@ func (s *Set) ensureLog(log cluster.EpochID) *logMarks {
 
 // FindHighest returns the highest mark of log on any disk, or 0. It does no I/O.
 func (s *Set) FindHighest(log cluster.EpochID) uint64 {
+	highest, _ := s.Describe(log)
+	return highest
+}
+
+// Describe returns FindHighest, and the disks that have a file of log. It returns no disk unless
+// Load has found both slots of every known file valid. It does no I/O.
+func (s *Set) Describe(log cluster.EpochID) (highest uint64, intactDiskIDs []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, marks := range s.logs {
-		if marks.log == log {
-			return marks.highest
-		}
+	index := slices.IndexFunc(s.logs, func(marks *logMarks) bool { return marks.log == log })
+	if index < 0 {
+		return 0, nil
 	}
-	return 0
+	marks := s.logs[index]
+	for _, file := range marks.files {
+		if !file.isIntact {
+			return marks.highest, nil
+		}
+		intactDiskIDs = append(intactDiskIDs, file.disk.ID)
+	}
+	return marks.highest, intactDiskIDs
 }
 
 // Load reads the marks on disks. An error marks its disk as unread, so that the server is not heard for a seal.
@@ -91,19 +112,22 @@ func (s *Set) Load(disks []*disk.Disk) {
 
 func (s *Set) loadFile(id fileID) error {
 	var marks *logMarks
+	var index int
 	var isNeeded bool
 	s.withMutex(func() {
 		marks = s.ensureLog(id.log)
-		if !slices.Contains(marks.files, id) {
-			marks.files = append(marks.files, id)
+		index = slices.IndexFunc(marks.files, func(file markFile) bool { return file.fileID == id })
+		if index < 0 {
+			index = len(marks.files)
+			marks.files = append(marks.files, markFile{fileID: id})
 		}
 		isNeeded = !s.isFinal(id.log)
 	})
 	if !isNeeded {
 		return nil
 	}
-	offset, err := id.readMark()
-	s.withMutex(func() { marks.highest = max(marks.highest, offset) })
+	offset, isIntact, err := id.readMark()
+	s.withMutex(func() { marks.highest, marks.files[index].isIntact = max(marks.highest, offset), isIntact })
 	return err
 }
 
@@ -139,6 +163,27 @@ func (s *Set) Write(log cluster.EpochID, offset uint64, segmentDisk *disk.Disk) 
 	return err
 }
 
+// CreateFiles starts to write the mark 0 to each log disk, so that a later seal can tell a member that synced
+// nothing there from one that lost its mark. It does not block. After a failure, Write creates the file.
+func (s *Set) CreateFiles(log cluster.EpochID) {
+	disks := s.config.Disks.ListWritableLogDisks()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	marks := s.ensureLog(log)
+	for _, d := range disks {
+		marks.creationCount++
+		s.config.Tasks.Start(func() {
+			if err := s.writeToDisk(marks, 0, d); err != nil {
+				s.config.Logger.Warn("creating a mark file failed", "epoch", log.Number, "disk", d.ID, "error", err)
+			}
+			s.withMutex(func() {
+				marks.creationCount--
+				s.startRemoval()
+			})
+		})
+	}
+}
+
 // writeToDisk selects another disk if d is nil or unusable. After an error it closes the file, since a later sync would prove nothing.
 func (s *Set) writeToDisk(marks *logMarks, offset uint64, d *disk.Disk) error {
 	if d == nil || !d.IsUsable() {
@@ -147,20 +192,32 @@ func (s *Set) writeToDisk(marks *logMarks, offset uint64, d *disk.Disk) error {
 	if d == nil {
 		return disk.ErrNoDisk
 	}
-	// While isWriting is true, no other task uses writers.
+	w := s.ensureWriter(marks, d)
+	w.lock.Acquire(s.config.Runtime)
+	defer w.lock.Release()
+	switch {
+	case offset == 0 && w.number != 0:
+		return nil // A later mark came first.
+	case w.file == nil:
+		w.number = s.config.Runtime.Uint64()
+		s.withMutex(func() { marks.files = append(marks.files, markFile{fileID: w.fileID}) })
+	}
+	err := w.writeMark(offset)
+	if err != nil {
+		w.closeFile()
+	}
+	return err
+}
+
+func (s *Set) ensureWriter(marks *logMarks, d *disk.Disk) *fileWriter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	index := slices.IndexFunc(marks.writers, func(w *fileWriter) bool { return w.disk == d })
 	if index < 0 {
 		index = len(marks.writers)
-		id := fileID{d, marks.log, s.config.Runtime.Uint64()}
-		marks.writers = append(marks.writers, &fileWriter{fileID: id})
-		s.withMutex(func() { marks.files = append(marks.files, id) })
+		marks.writers = append(marks.writers, &fileWriter{fileID: fileID{disk: d, log: marks.log}})
 	}
-	err := marks.writers[index].writeMark(offset)
-	if err != nil {
-		marks.writers[index].closeFile()
-		marks.writers = slices.Delete(marks.writers, index, index+1)
-	}
-	return err
+	return marks.writers[index]
 }
 
 // RemoveFinal deletes, now and whenever they appear, the marks of the logs for which isFinal is true.
@@ -175,7 +232,7 @@ func (s *Set) RemoveFinal(isFinal func(cluster.EpochID) bool) {
 // startRemoval needs the mutex.
 func (s *Set) startRemoval() {
 	s.logs = slices.DeleteFunc(s.logs, func(marks *logMarks) bool {
-		isRemoved := !marks.isWriting && s.isFinal(marks.log)
+		isRemoved := !marks.isWriting && marks.creationCount == 0 && s.isFinal(marks.log)
 		if isRemoved {
 			s.config.Tasks.Start(marks.removeFiles)
 		}
@@ -186,8 +243,8 @@ func (s *Set) startRemoval() {
 // removeFiles leaves a file that it cannot delete to the next Load.
 func (m *logMarks) removeFiles() {
 	m.closeWriters()
-	for _, id := range m.files {
-		if id.disk.IsUsable() {
+	for index := range m.files {
+		if id := m.files[index].fileID; id.disk.IsUsable() {
 			_ = id.disk.FileSystem.Remove(id.formatPath())
 		}
 	}

@@ -53,6 +53,13 @@ func EncodeSlots(slots []byte, log cluster.EpochID, offset uint64) {
 // DecodeFile returns the highest mark of log in a file, which may be torn, damaged or truncated, or 0 if it has none.
 // It fails only for an intact record of a later format version.
 func DecodeFile(data []byte, log cluster.EpochID) (highest uint64, err error) {
+	highest, _, err = decodeSlots(data, log)
+	return highest, err
+}
+
+// decodeSlots is DecodeFile. isIntact is true if each slot has a valid record.
+func decodeSlots(data []byte, log cluster.EpochID) (highest uint64, isIntact bool, err error) {
+	validSlotCount := 0
 	for slot := range slices.Chunk(data[:min(len(data), SlotCount*SlotBytes)], SlotBytes) {
 		var copies [][]byte
 		for sector := range slices.Chunk(slot, batch.SectorBytes) {
@@ -60,15 +67,19 @@ func DecodeFile(data []byte, log cluster.EpochID) (highest uint64, err error) {
 				copies = append(copies, sector[:recordBytes])
 			}
 		}
+		hasValidRecord := false
 		for _, candidate := range append(copies, mergeCopies(copies)) {
-			offset, err := decodeRecord(candidate, log)
+			offset, isValid, err := decodeRecord(candidate, log)
 			if err != nil {
-				return 0, err
+				return 0, false, err
 			}
-			highest = max(highest, offset)
+			highest, hasValidRecord = max(highest, offset), hasValidRecord || isValid
+		}
+		if hasValidRecord {
+			validSlotCount++
 		}
 	}
-	return highest, nil
+	return highest, validSlotCount == SlotCount, nil
 }
 
 // mergeCopies returns the record that has each bit of the majority of copies.
@@ -86,21 +97,21 @@ func mergeCopies(copies [][]byte) []byte {
 	return merged
 }
 
-// decodeRecord corrects one flipped bit. It returns 0 for other damage, and for the record of another log.
-func decodeRecord(data []byte, log cluster.EpochID) (offset uint64, err error) {
+// decodeRecord corrects one flipped bit. isValid is false for other damage, and for the record of another log.
+func decodeRecord(data []byte, log cluster.EpochID) (offset uint64, isValid bool, err error) {
 	content := bytes.Clone(data[:contentBytes])
 	stored := checksum.Sum(binary.LittleEndian.Uint64(data[contentBytes:]))
 	difference := checksum.Compute(content) ^ stored
 	isContentIntact := difference&(difference-1) == 0 // At most one bit of the checksum is flipped.
 	if !isContentIntact && !checksum.CorrectFlippedBit(content, stored) || string(content[:len(magic)]) != magic {
-		return 0, nil
+		return 0, false, nil
 	}
 	decoder := codec.NewDecoder(content[len(magic):])
 	if version := decoder.ReadUint32(); version != formatVersion {
-		return 0, fmt.Errorf("a mark has format version %d, expected %d: upgrade this server", version, formatVersion)
+		return 0, false, fmt.Errorf("a mark has format version %d, expected %d: upgrade this server", version, formatVersion)
 	}
 	if record.ReadLog(decoder) != log {
-		return 0, nil
+		return 0, false, nil
 	}
-	return decoder.ReadUint64(), nil
+	return decoder.ReadUint64(), true, nil
 }

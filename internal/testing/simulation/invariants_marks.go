@@ -69,6 +69,11 @@ func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
 	switch {
 	case !m.ledger.syncedRanges[f.log].Contains(rangeset.Range{End: f.pending}):
 		s.failf("R1: %s writes the mark %d to %s, but has synced only %v", m.name, f.pending, f.path, m.ledger.syncedRanges[f.log])
+	case f.pending == 0 && (f.slots != [2]uint64{} || len(data) <= markSlotBytes):
+		s.failf("R1: %s writes the mark 0 to %s, which is not new", m.name, f.path)
+	case f.pending == 0:
+		// It reports nothing, so it may overlap a mark on another disk.
+		return f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
 	case m.markWrites[f.log]:
 		s.failf("R1: %s writes to %s while another mark is in flight", m.name, f.path)
 	case f.slots[index] > f.slots[1-index] || len(data) > markSlotBytes && f.slots[0] > 0:
@@ -88,7 +93,9 @@ func (f *observedMarks) Sync() error {
 	m := f.disks.machine
 	f.disks.simulation.notifyEvent(eventMark, m)
 	err := f.disks.runOperation(f.path, "syncs", f.File.Sync)
-	m.markWrites[f.log] = false
+	if f.pending > 0 {
+		m.markWrites[f.log] = false
+	}
 	if err == nil {
 		m.ledger.marks[f.log] = max(m.ledger.marks[f.log], f.pending)
 		m.ledger.markPaths[f.path] = true

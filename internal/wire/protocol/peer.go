@@ -129,6 +129,8 @@ type LogReport struct {
 	Watermark uint64       `json:"watermark"`
 	// Mark is the server's highest persist mark. Unlike Watermark it says nothing of the other members.
 	Mark uint64 `json:"mark,omitempty"`
+	// IntactMarkDiskIDs are the disks with a mark file of the log. It is empty unless both slots of every such file are valid.
+	IntactMarkDiskIDs []string `json:"intact_mark_disk_ids,omitempty"`
 	// IsWitness is true if the log's epoch names this process, and it still holds
 	// everything that it synced above its in-memory watermark. One such report
 	// makes a seal final.
