@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"storage/mark/file.go", "w.nextIndex = (index + 1) % SlotCount", ""},
 	}},
 	{"R1", "The mark of the last disk counts, not the highest", nameScript("TestR1MarkIsOnTheDiskOfItsSegment"), []edit{
-		{"storage/mark/set.go", "s.withMutex(func() { marks.highest = max(marks.highest, offset) })", "s.withMutex(func() { marks.highest = offset })"},
+		{"storage/mark/set.go", "marks.files[index].isIntact = max(marks.highest, offset)", "marks.files[index].isIntact = offset"},
 	}},
 	{"R1", "A mark goes to any disk", nameScript("TestR1MarkIsOnTheDiskOfItsSegment"), []edit{
 		{"storage/marks.go", "s.writer.FindLatestDisk(log)", "s.disks.ListUsable()[0]"},
@@ -59,23 +59,23 @@ var _ = registerMutants([]mutant{
 			"_ = t.Store.WriteMark(projection.ID(), offset)\n\t\t\treturn nil"},
 	}},
 	{"R5", "A mark file is written after an error", nameScript("TestR5MarkMovesToANewFileAfterAnError"), []edit{
-		{"storage/mark/set.go", "marks.writers[index].closeFile()\n\t\tmarks.writers = slices.Delete(marks.writers, index, index+1)", ""},
+		{"storage/mark/set.go", "if err != nil {\n\t\tw.closeFile()", "if false {\n\t\tw.closeFile()"},
 	}},
 	{"P5", "A hung mark is no hung disk", nameScript("TestP5MemberWhoseMarkHangsIsRemoved"), []edit{
 		{"server/manager/heartbeat.go", "if marks.RunningSince.IsZero() || view.Replica.IsMarking() {", "if false {"},
 	}},
 
 	{"R11", "A final seal ignores the marks", nameScript("TestR11MarkedWriteWithALostSectorIsNotUnwritten"), []edit{
-		{"server/seal/seal.go", ".Add(rangeset.Range{End: mark})", ""},
+		{"server/seal/seal.go", ".Add(rangeset.Range{End: mark})", ".Add(rangeset.Range{End: 0 * mark})"},
 	}},
 	{"R11", "The simulation notices a final seal that ignores the marks", markSeeds, []edit{
-		{"server/seal/seal.go", ".Add(rangeset.Range{End: mark})", ""},
+		{"server/seal/seal.go", ".Add(rangeset.Range{End: mark})", ".Add(rangeset.Range{End: 0 * mark})"},
 	}},
 	{"R11", "What one server holds below a mark is not copied", nameScript("TestR11BatchesBeyondALostMarkedOneAreCopied"), []edit{
 		{"server/seal/seal.go", ".Add(rangeset.Range{End: mark}).Subtract(held)", ".Subtract(held).Add(rangeset.Range{End: mark})"},
 	}},
 	{"R11", "A seal with a witness extends to a mark", nameScript("TestR11WitnessOverridesAMark"), []edit{
-		{"server/seal/seal.go", "if hasWitness {", "if hasWitness && mark <= seal.Length {"},
+		{"server/seal/seal.go", "if hasWitness {", "if hasWitness && marks.findHighest() <= seal.Length {"},
 	}},
 	{"R11", "The records of a slot are not merged", damagedSlotTest, []edit{
 		{"storage/mark/slot.go", "range append(copies, mergeCopies(copies))", "range copies"},
@@ -87,11 +87,30 @@ var _ = registerMutants([]mutant{
 		{"storage/mark/slot.go", "difference&(difference-1) == 0", "difference|1 != 0"},
 	}},
 
+	{"R11", "The mark of a member that is gone is never ignored", nameScript("TestR11MarkOfAMemberThatIsGoneIsIgnored"), []edit{
+		{"server/seal/marks.go", "requiredBoundCount = 2", "requiredBoundCount = 3"},
+	}},
+	{"R11", "A member creates no mark file before its first batch", nameScript("TestR11MarkOfAMemberThatIsGoneIsIgnored"), []edit{
+		{"server/epoch/tracker.go", "t.Store.CreateMarkFiles(projection.ID())", ""},
+	}},
+	{"R11", "One lower mark bounds a log", nameScript("TestR11MarkOfAMemberThatIsGoneStaysWithoutTwoBounds"), []edit{
+		{"server/seal/marks.go", "requiredBoundCount = 2", "requiredBoundCount = 1"},
+	}},
+	{"R11", "A mark file with one valid slot bounds a log", nameScript("TestR11MarkOfAMemberThatIsGoneStaysWithoutTwoBounds"), []edit{
+		{"storage/mark/slot.go", "validSlotCount == SlotCount", "validSlotCount > 0"},
+	}},
+	{"R11", "A mark file on one of two log disks bounds a log", nameScript("TestR11MarkOfAMemberThatIsGoneStaysWithoutTwoBounds"), []edit{
+		{"server/seal/marks.go", "return !slices.Contains(log.IntactMarkDiskIDs, diskID)", "return len(log.IntactMarkDiskIDs) == 0"},
+	}},
+	{"R11", "The mark of a member that has its disks is ignored", nameScript("TestR11MarkOfAMemberWithItsDisksStays"), []edit{
+		{"server/seal/marks.go", "!isOwnerGone || ", "!isOwnerGone && false || "},
+	}},
+
 	{"R12", "The mark of another log counts", nameScript("TestR12MarkOfAnotherLogIsIgnored"), []edit{
 		{"storage/mark/slot.go", "record.ReadLog(decoder) != log", "record.ReadLog(decoder).Number > log.Number"},
 	}},
 	{"R12", "A provisional seal drops its mark", nameScript("TestR12ProvisionalSealKeepsTheHighestMark"), []edit{
-		{"server/seal/seal.go", "false, seal.Mark", "false, uint64(0)"},
+		{"server/seal/seal.go", "false, loadMarks(seal)", "false, reportedMarks{}"},
 	}},
 	{"R12", "Marks are deleted behind a provisional seal", nameScript("TestR12MarksStayUntilTheirSealIsFinal"), []edit{
 		{"server/epoch/tracker.go", "t.Store.RemoveFinalMarks(history.IsFinal)", "t.Store.RemoveFinalMarks(func(log cluster.EpochID) bool { return log.Number < history.Length() })"},

@@ -3,6 +3,7 @@
 package rules
 
 import (
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -302,13 +303,16 @@ func TestR12MarksStayUntilTheirSealIsFinal(t *testing.T) {
 			s.killAll()
 			s.startMembers(s.a, s.b)
 			s.sleep(observationDuration)
-			expectEqual(s, "mark files during a provisional seal", len(s.a.listMarkFiles()), 1)
+			expectEqual(s, "mark files during a provisional seal", len(s.a.listUsedMarkFiles()), 1)
 		}
 		s.c.start()
 		s.waitForFinalSeals()
 		s.waitForMembers(s.machines...)
 		for _, m := range s.machines {
-			expectEqual(s, "mark files of "+m.name, len(m.listMarkFiles()), 0)
+			for _, path := range m.listMarkFiles() {
+				log, _ := mark.ParseFileName(filepath.Base(path))
+				expectEqual(s, "log of "+path+" on "+m.name, log, s.readLatestProjection().ID())
+			}
 		}
 	})
 }
@@ -317,11 +321,11 @@ func TestR12MarkOfAnotherLogIsIgnored(t *testing.T) {
 	t.Parallel()
 	runScriptWithMarks(t, func(s *script) {
 		s.appendBlob(string(testutil.GenerateBytes(0, record.BlockBytes)))
-		earlier := s.a.disks.Content(s.a.listMarkFiles()[0])
+		earlier := s.a.disks.Content(s.a.listUsedMarkFiles()[0])
 		s.restartAll()
 		next := locateNext(s.appendBlob("second epoch"), "absent")
 		s.killAll()
-		s.a.disks.Overwrite(s.a.listMarkFiles()[0], 0, earlier)
+		s.a.disks.Overwrite(s.a.listUsedMarkFiles()[0], 0, earlier)
 		s.startMembers(s.machines...)
 		s.sendRead(next).expectError(protocol.Unwritten)
 	})
@@ -378,7 +382,7 @@ func TestR12VerifyFindsARestoredMark(t *testing.T) {
 	t.Parallel()
 	runScriptWithMarks(t, func(s *script) {
 		w := s.crashAfterMarkedWrite()
-		path := s.a.listMarkFiles()[0]
+		path := s.a.listUsedMarkFiles()[0]
 		backup := s.a.disks.Snapshot(path)
 		for _, m := range s.machines {
 			w.removeBatch(m)

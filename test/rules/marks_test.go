@@ -4,6 +4,7 @@ package rules
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -28,6 +29,15 @@ func isMarkPath(path string) bool {
 
 func (m *machine) listMarkFiles() []string {
 	return slices.DeleteFunc(m.disks.ListFiles("/"), func(path string) bool { return !isMarkPath(path) })
+}
+
+// listUsedMarkFiles omits the files that still have the mark 0, with which each log disk starts an epoch.
+func (m *machine) listUsedMarkFiles() []string {
+	return slices.DeleteFunc(m.listMarkFiles(), func(path string) bool {
+		log, _ := mark.ParseFileName(filepath.Base(path))
+		offset, _ := mark.DecodeFile(m.disks.Content(path), log) // The version is the current one.
+		return offset == 0
+	})
 }
 
 // readMark returns the highest mark of the latest epoch that would survive a power loss of m.
@@ -152,7 +162,7 @@ func TestR1MarkIsOnTheDiskOfItsSegment(t *testing.T) {
 		payloads := s.appendOnEachDisk(member)
 		expected := member.readMark()
 		for index, directory := range diskDirectories {
-			hasMarkFile := slices.ContainsFunc(member.listMarkFiles(), func(path string) bool { return strings.HasPrefix(path, directory) })
+			hasMarkFile := slices.ContainsFunc(member.listUsedMarkFiles(), func(path string) bool { return strings.HasPrefix(path, directory) })
 			expectEqual(s, "the disk of "+payloads[index]+" has a mark file", hasMarkFile, true)
 		}
 		s.killAll()
@@ -167,7 +177,7 @@ func TestR5MarkMovesToANewFileAfterAnError(t *testing.T) {
 	for _, operation := range []memoryfilesystem.Operation{memoryfilesystem.OperationWrite, memoryfilesystem.OperationSync} {
 		runPerRole(t, runScriptWithMarks, func(s *script, member *machine) {
 			s.appendBlob("first")
-			failedPath := member.listMarkFiles()[0]
+			failedPath := member.listUsedMarkFiles()[0]
 			member.failMarks(operation, 1)
 			expectEqual(s, "copies", s.appendBlob("second").Copies, 3)
 			expected := string(member.disks.Content(failedPath))
@@ -184,6 +194,7 @@ func TestR5MemberThatCannotWriteMarksAcknowledgesNothing(t *testing.T) {
 	for _, operation := range []memoryfilesystem.Operation{memoryfilesystem.OperationCreate, memoryfilesystem.OperationSync} {
 		runPerRole(t, runScriptWithMarks, func(s *script, member *machine) {
 			member.failMarks(operation, -1)
+			s.reorderMembers(s.machines...) // A member creates its files when an epoch starts.
 			s.sendWrite(s.newAppend("first")).expectError(protocol.WrongEpoch)
 			s.waitForMembers(s.listOthers(member)...)
 			expectEqual(s, "copies", s.appendBlob("second").Copies, 2)
@@ -236,7 +247,7 @@ func TestR1MarksStartOnceTheUpgradeIsFinished(t *testing.T) {
 		expectEqual(s, "epoch", latest.Epoch, 2)
 		expectEqual(s, "log format", latest.LogFormat(), cluster.MarkedLog)
 		later := s.appendBlob("later")
-		expectEqual(s, "mark files", len(s.a.listMarkFiles()), 1)
+		expectEqual(s, "mark files", len(s.a.listUsedMarkFiles()), 1)
 		s.restartAll()
 		s.sendRead(earlier).expectData("earlier")
 		s.sendRead(later).expectData("later")

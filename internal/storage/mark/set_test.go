@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/task"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
@@ -128,5 +129,38 @@ func TestDiskIsSlowOnlyIfEverySyncIs(t *testing.T) {
 				t.Errorf("%s: is_slow=%t after %v, expected %t within %v", name, actual, elapsed, testCase.expected, speedTestTimeout)
 			}
 		})
+	}
+}
+
+// The creation on one disk is delayed until before, during or after the first mark and the final seal.
+func TestCreationOfFilesLowersNoMarkAndOutlastsNoFinalSeal(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		for _, writeDelay := range []time.Duration{0, time.Millisecond, time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				fileSystem := memoryfilesystem.New()
+				fileSystem.Hook = func(operation memoryfilesystem.Operation, path string) error {
+					if operation == memoryfilesystem.OperationCreate && strings.HasPrefix(path, "/1/"+Directory) {
+						time.Sleep(100 * time.Millisecond)
+					}
+					return nil
+				}
+				set, disks, stop := openSet(t, fileSystem)
+				set.CreateFiles(testLog)
+				time.Sleep(writeDelay)
+				expectedMark, expectedDiskCount, written := uint64(SlotBytes), len(disks), disks[1]
+				if isFinal {
+					expectedMark, expectedDiskCount, written = 0, 0, disks[0]
+				}
+				testutil.RequireNoError(t, set.Write(testLog, SlotBytes, written))
+				set.RemoveFinal(func(cluster.EpochID) bool { return isFinal })
+				time.Sleep(time.Second)
+				stop()
+				set, _, stop = openSet(t, fileSystem)
+				defer stop()
+				if actual, diskIDs := set.Describe(testLog); actual != expectedMark || len(diskIDs) != expectedDiskCount {
+					t.Errorf("is_final=%t delay=%v: mark = %d on %q, expected %d on %d disks", isFinal, writeDelay, actual, diskIDs, expectedMark, expectedDiskCount)
+				}
+			})
+		}
 	}
 }
