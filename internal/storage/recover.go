@@ -87,8 +87,10 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 		if isReopening {
 			completeLengths = nil
 		}
-		s.recoverDisks(handle, []*disk.Disk{d}, completeLengths)
 		// It may have been unmounted, and have returned with other content.
+		d.CheckRecoveryError(s.extents.WaitForClosingSegments(d))
+		s.files.CloseAll()
+		s.recoverDisks(handle, []*disk.Disk{d}, completeLengths)
 		s.startFileCheck(d)
 	})
 }

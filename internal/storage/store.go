@@ -165,6 +165,7 @@ func (s *Store) createParts() {
 		Owner: disk.Owner{
 			Mutex: &s.extentMutex, OnUnread: s.startRereading,
 			OnChange:   func(d *disk.Disk) { s.extents.ApplyDiskChange(d) },
+			OnUnmount:  func(d *disk.Disk) { s.extents.ApplyUnmount(d) },
 			OnLowSpace: func(d *disk.Disk) { s.extents.TrimOverwriters(d) },
 			// The current catalog was opened or created without a disk that is reopened.
 			BeforeReopen: catalog.RemoveAll,

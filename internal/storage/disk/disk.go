@@ -33,6 +33,8 @@ type Disk struct {
 	// lock is nil if the disk is missing.
 	lock   io.Closer
 	wakeup platform.Signal
+	// mountLock serializes InspectMount.
+	mountLock platform.Lock
 	// identityLock, reserveLock and probeLock serialize access to those files.
 	identityLock, reserveLock, probeLock platform.Lock
 
@@ -75,6 +77,9 @@ type Disk struct {
 	catalogErrorCount int
 	// isReopening is true until recovery has read a disk that was missing at start-up.
 	isReopening bool
+	// isUnmounted is the last conclusive result of InspectMount.
+	isUnmounted  bool
+	unmountCount uint64
 }
 
 func (d *Disk) isPresent() bool  { return d.lock != nil }

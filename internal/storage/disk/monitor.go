@@ -189,10 +189,7 @@ func (s *Set) monitorDisk(d *Disk) {
 
 // inspectDisk measures d, or fails it if it is no longer mounted.
 func (s *Set) inspectDisk(d *Disk) {
-	if err := d.CheckWritable(); err != nil {
-		s.changeState(func() { s.failDisk(d, err) })
-		d.CheckRecoveryError(err)
-	} else {
+	if d.InspectMount() == nil {
 		d.RefreshSpace()
 	}
 	s.withMutex(func() { d.isInspecting = false })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -54,6 +55,61 @@ func (d *Disk) CheckWritable() error {
 		return err
 	}
 	return nil
+}
+
+// InspectMount is CheckWritable that also fails d, unless it is the last log disk, and marks it as unread. It does
+// the latter too if another directory with the identity of d, such as an older snapshot, has appeared at its path.
+func (d *Disk) InspectMount() error {
+	s := d.set
+	d.mountLock.Acquire(s.runtime)
+	defer d.mountLock.Release()
+	mountErr := d.checkMounted()
+	switch {
+	case errors.Is(mountErr, errUnmounted):
+		s.changeState(func() {
+			s.failDisk(d, mountErr)
+			if !d.isUnmounted {
+				s.recordUnmount(d, mountErr)
+			}
+			d.isUnmounted = true
+			s.markUnread(d)
+		})
+		return mountErr
+	case mountErr != nil:
+		return nil
+	}
+	// This process holds the lock of the directory that it knows, so it can lock only another one.
+	lock, lockErr := d.FileSystem.Lock(d.Path)
+	s.changeState(func() {
+		d.isUnmounted = false
+		if lockErr == nil {
+			d.lock, lock = lock, d.lock
+			s.recordUnmount(d, errors.New("its path leads to another directory with the same identity"))
+			s.markUnread(d)
+		}
+	})
+	if lockErr == nil {
+		_ = lock.Close() // Its directory is no longer used.
+		d.releaseSpares(math.MaxUint64)
+	}
+	return nil
+}
+
+// recordUnmount needs changeState.
+func (s *Set) recordUnmount(d *Disk, cause error) {
+	s.logger.Error("a disk was unmounted or exchanged; its files will be checked", "disk", d.ID, "path", d.Path, "error", cause)
+	d.unmountCount++
+	d.durableDirectories = nil
+	if onUnmount := s.config.Owner.OnUnmount; onUnmount != nil {
+		s.notifyOwner(onUnmount, d)
+	}
+}
+
+// UnmountCount increases whenever the open files of d may no longer be those at their paths.
+func (d *Disk) UnmountCount() uint64 {
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	return d.unmountCount
 }
 
 // ConfirmListing is ConfirmAbsence for a listing of a directory of d, which also shows that other names are absent.

@@ -1,7 +1,7 @@
 // Package disk manages a server's data directories: their identity, mounts, space,
 // reserves and health, and the choice of a disk for a new file.
 //
-// Lock order: Set.identityLock, Disk.identityLock or Disk.probeLock, Disk.reserveLock, Owner.Mutex, Set.mutex, the mutex of Disk.Queue.
+// Lock order: Set.identityLock, Disk.identityLock or Disk.probeLock or Disk.mountLock, Disk.reserveLock, Owner.Mutex, Set.mutex, the mutex of Disk.Queue.
 package disk
 
 import (
@@ -43,6 +43,8 @@ type Owner struct {
 	OnChange func(d *Disk)
 	// OnUnread is called with Mutex held when d enters ListUnread.
 	OnUnread func(d *Disk)
+	// OnUnmount, unless nil, is called with Mutex held when d.UnmountCount has increased. d is then unread.
+	OnUnmount func(d *Disk)
 	// BeforeReopen is called without a lock before a disk that was missing joins the set.
 	BeforeReopen func(d *Disk)
 	// OnLowSpace, unless nil, is called without a lock when d has no room for spare files. It frees what segments have left of theirs.

@@ -12,6 +12,9 @@ func (s *Set) ListUnread() []*Disk {
 	return s.listDisks(func(d *Disk) bool { return d.readErrorCount > 0 })
 }
 
+// IsUnread reports whether d is in ListUnread.
+func (d *Disk) IsUnread() bool { return d.evaluate(func(d *Disk) bool { return d.readErrorCount > 0 }) }
+
 // StartRecoveryPass returns the usable disks, and marks the failed ones as unread.
 func (s *Set) StartRecoveryPass() (usable []*Disk) {
 	s.changeState(func() {

@@ -47,6 +47,10 @@ func (t *Table) applyClose(g segment.Segment, hasFailedWrite bool) {
 	if e == nil || e.segment != g {
 		return // The first write failed.
 	}
+	if g.Disk.IsUnread() {
+		// The last write may have gone to a file that is no longer at its path.
+		e.stampState = stampRecorded
+	}
 	if hasFailedWrite {
 		// The batches may have reached the device all the same, and be their last copy one day.
 		e.stampState = stampRecorded

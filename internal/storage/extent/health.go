@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -82,9 +83,29 @@ func (t *Table) ApplyDiskChange(d *disk.Disk) {
 	if d.IsUsable() {
 		t.renewExtents(d)
 	} else {
-		t.writer.CloseSegments(func(g segment.Segment) bool { return g.Disk == d })
-		t.config.Catalog.FailOnDisk(d)
+		t.closeFiles(d)
 	}
+}
+
+// ApplyUnmount ends the use of the open files of d, which may return with other ones, and requires a scan of
+// the extents that have no stamp yet. The last log disk stays usable meanwhile. The caller holds Config.Mutex.
+func (t *Table) ApplyUnmount(d *disk.Disk) {
+	t.renewExtents(d)
+	t.closeFiles(d)
+}
+
+// closeFiles needs the mutex.
+func (t *Table) closeFiles(d *disk.Disk) {
+	t.writer.CloseSegments(func(g segment.Segment) bool { return g.Disk == d })
+	t.config.Catalog.FailOnDisk(d)
+}
+
+// WaitForClosingSegments fails unless the segments on d that were closed during a write end it in time. ListUnchecked omits them until then.
+func (t *Table) WaitForClosingSegments(d *disk.Disk) error {
+	if !t.mutex.WaitUntil(overwriterTimeout, func() bool { return !t.writer.HasClosingSegment(d) }) {
+		return fmt.Errorf("a write to disk %s has not returned for %v", d.ID, overwriterTimeout)
+	}
+	return nil
 }
 
 // renewExtents treats the files of a disk that has returned as replaced, because a verification

@@ -122,6 +122,8 @@ func (t *Table) readDueStamp(e *Extent) {
 	// The inode was just written, so this call needs no turn at the disk.
 	// After an error the stamp is empty and matches no file, so the next file check scans e.
 	stamp, _ := e.segment.ReadStamp()
+	// If the disk was exchanged since the write, that is the stamp of another file. The inspection then ends stampDue.
+	_ = e.segment.Disk.InspectMount()
 	t.mutex.WithLock(func() {
 		if e.stampState == stampDue {
 			e.stamp, e.stampState = digestStamp(stamp), stampRecorded

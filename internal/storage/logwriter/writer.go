@@ -113,6 +113,11 @@ func (w *Writer) IsOverwriting(g segment.Segment) bool {
 	return w.hasSegment(func(open *openSegment) bool { return open.Segment == g && open.overwritesSpare() })
 }
 
+// HasClosingSegment reports whether a segment on d takes no more batches, and OnClose has yet to be called for it.
+func (w *Writer) HasClosingSegment(d *disk.Disk) bool {
+	return w.hasSegment(func(open *openSegment) bool { return open.Disk == d && open.isClosing })
+}
+
 // ListOverwriters returns the segments in spare files that take more batches.
 func (w *Writer) ListOverwriters() (segments []segment.Segment) {
 	w.mutex.Lock()

@@ -79,6 +79,8 @@ type fileWriter struct {
 	// file is nil until the first write, and after closeFile.
 	file      filesystem.File
 	nextIndex int
+	// unmountCount is that of the disk before the file was created.
+	unmountCount uint64
 }
 
 // writeMark returns once offset is durable.

@@ -195,6 +195,11 @@ func (s *Set) writeToDisk(marks *logMarks, offset uint64, d *disk.Disk) error {
 	w := s.ensureWriter(marks, d)
 	w.lock.Acquire(s.config.Runtime)
 	defer w.lock.Release()
+	// A disk that has returned may not have the open file.
+	if unmountCount := d.UnmountCount(); unmountCount != w.unmountCount {
+		w.closeFile()
+		w.unmountCount = unmountCount
+	}
 	switch {
 	case offset == 0 && w.number != 0:
 		return nil // A later mark came first.
