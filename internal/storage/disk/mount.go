@@ -79,7 +79,7 @@ func (d *Disk) InspectMount() error {
 		return nil
 	}
 	// This process holds the lock of the directory that it knows, so it can lock only another one.
-	lock, lockErr := d.FileSystem.Lock(d.Path)
+	lock, lockErr := filesystem.OpenDetached(d.Queue.RunRead, func() (io.Closer, error) { return d.FileSystem.Lock(d.Path) })
 	s.changeState(func() {
 		d.isUnmounted = false
 		if lockErr == nil {
