@@ -90,6 +90,9 @@ var _ = registerMutants([]mutant{
 	{"R11", "The mark of a member that is gone is never ignored", nameScript("TestR11MarkOfAMemberThatIsGoneIsIgnored"), []edit{
 		{"server/seal/marks.go", "requiredBoundCount = 2", "requiredBoundCount = 3"},
 	}},
+	{"R11", "The simulation notices a loss that rests on the mark of a member that is gone", testID{"internal/testing/simulation", "TestSeedsWithALostLoneSurvivor"}, []edit{
+		{"server/seal/marks.go", "requiredBoundCount = 2", "requiredBoundCount = 3"},
+	}},
 	{"R11", "A member creates no mark file before its first batch", nameScript("TestR11MarkOfAMemberThatIsGoneIsIgnored"), []edit{
 		{"server/epoch/tracker.go", "t.Store.CreateMarkFiles(projection.ID())", ""},
 	}},

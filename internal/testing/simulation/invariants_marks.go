@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
@@ -199,4 +200,55 @@ func (s *simulation) checkMarkedExtension(next, sealed *cluster.Projection, seal
 		return nil, nil
 	}
 	return lost.Subtract(remaining).Intersect(rangeset.Set{}.Add(rangeset.Range{End: highestMark})), nil
+}
+
+// checkIgnoredMarks examines seal, which follows previous, if it is final. lost, the result of checkMarkedExtension, must not rest
+// only on the marks of members that are gone, while two members that have lost nothing have lower ones.
+func (s *simulation) checkIgnoredMarks(sealed *cluster.Projection, previous, seal cluster.Seal, lost rangeset.Set) error {
+	if !sealed.HasMarks() || !seal.IsFinal() {
+		return nil
+	}
+	log, chain := sealed.ID(), &s.registry.clusterMap.Chains[sealed.Chain]
+	var boundCount int
+	var remainingMark, goneMark uint64
+	for _, member := range sealed.Members {
+		m, diskIDs := s.findMachine(member.Name), sealed.LogDiskIDs[member.Name]
+		isEmptied := previous.Marks[m.name].IsEmptied
+		if slices.Contains(previous.PendingMembers, m.name) {
+			isEmptied = m.countDisks(m.directories, diskIDs) < len(diskIDs)
+		}
+		if isEmptied || chain.HasDeparted(m.name, sealed) {
+			goneMark = max(goneMark, m.ledger.writtenMarks[log])
+			continue
+		}
+		remainingMark = max(remainingMark, m.ledger.writtenMarks[log])
+		if m.ledger.lossEpoch < log.Number && m.hasIntactMarks(log, diskIDs) {
+			boundCount++
+		}
+	}
+	if boundCount < 2 || goneMark <= remainingMark {
+		return nil
+	}
+	if previous.Mark > seal.Length {
+		s.counters["mark: ignored"]++
+	}
+	if unmarked := lost.Subtract(rangeset.Set{}.Add(rangeset.Range{End: remainingMark})); len(unmarked) > 0 {
+		return fmt.Errorf("R11: the seal of log %v includes the lost ranges %v, which only members that are gone have marked", log, unmarked)
+	}
+	return nil
+}
+
+// hasIntactMarks reports whether m has a mark file of log on each of diskIDs, and a record in each slot of every such file.
+func (m *machine) hasIntactMarks(log cluster.EpochID, diskIDs []string) bool {
+	var directories []string
+	for _, path := range m.listFiles("mark") {
+		if fileLog, _ := parseMarkPath(path); fileLog == log {
+			content := m.disks.DurableContent(path)
+			if len(content) < 2*markSlotBytes || !bytes.HasPrefix(content, []byte("CSPM")) || !bytes.HasPrefix(content[markSlotBytes:], []byte("CSPM")) {
+				return false
+			}
+			directories = append(directories, filepath.Dir(filepath.Dir(path)))
+		}
+	}
+	return len(diskIDs) > 0 && m.countDisks(directories, diskIDs) == len(diskIDs)
 }

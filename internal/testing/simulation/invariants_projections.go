@@ -45,6 +45,9 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 		if err != nil {
 			return err
 		}
+		if err := s.checkIgnoredMarks(sealed, openSeals[index], seal, lost); err != nil {
+			return err
+		}
 		if len(lost) > 0 {
 			s.recordMarkedLoss(sealed, lost)
 		}
