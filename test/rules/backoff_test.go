@@ -89,7 +89,8 @@ func TestFailedAdmissionsToAOneMemberEpochBackOff(t *testing.T) {
 			s.Fatalf("%d proposals failed in %v, expected 10 to 22", actual, observationDuration)
 		}
 		s.b.injectDiskError = nil
-		s.expectRecovery(s.a, s.b)
+		// b may be admitted before it has reread its disks or copied the log.
+		s.expectRecoveryWithReasons([]string{"b is accounted for in the seal of epoch 1", "b finished repair"}, s.a, s.b)
 	})
 }
 

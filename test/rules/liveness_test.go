@@ -19,6 +19,12 @@ const recoveryLimit = 13 * time.Second
 // expectRecovery checks that exactly members take an append within recoveryLimit, and that no epoch follows.
 func (s *script) expectRecovery(members ...*machine) {
 	s.Helper()
+	s.expectRecoveryWithReasons(nil, members...)
+}
+
+// expectRecoveryWithReasons is expectRecovery that lets one epoch follow for each of laterReasons.
+func (s *script) expectRecoveryWithReasons(laterReasons []string, members ...*machine) {
+	s.Helper()
 	start := s.scheduler.Elapsed()
 	expected := s.waitForMembers(members...).Epoch
 	s.sendRead(s.appendBlob("after the recovery")).expectData("after the recovery")
@@ -26,6 +32,12 @@ func (s *script) expectRecovery(members ...*machine) {
 		s.Fatalf("recovery took %v, expected at most %v", elapsed, recoveryLimit)
 	}
 	s.sleep(observationDuration)
+	later := s.readHistory().Page(expected+1, len(laterReasons))
+	for _, reason := range laterReasons {
+		if slices.ContainsFunc(later, func(p *cluster.Projection) bool { return p.Reason == reason }) {
+			expected++
+		}
+	}
 	expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, expected)
 }
 
