@@ -215,3 +215,12 @@ R30 is narrower than its design: a late copy is compared only with the last 16,3
 
 `test_follower_does_not_end_silently` sends SIGQUIT instead of SIGTERM, which [the child now ignores](bugs/public-python-service-stop-loses-frames.md). Both of its signals must still raise an error.
 `check_signals_to_every_process` requires the right results under SIGTERM.
+
+## Mark files from the start of an epoch
+
+Each log disk now starts an epoch with [a file that has the mark 0](mark-owners.md). The tests in `test/rules/marks_test.go` and `marks_seal_test.go` that took the only mark file now take the one with a mark above 0.
+`TestR12MarksStayUntilTheirSealIsFinal` expects that only the latest epoch has files. `TestR5MemberThatCannotWriteMarksAcknowledgesNothing` injects its error before the epoch starts, so that the creation still fails.
+The simulation lets the mark 0 overlap another write, and requires that its file is new. It no longer accepts a lost batch that only members that are gone have marked, beside two intact ones.
+
+`TestFailedAdmissionsToAOneMemberEpochBackOff` expected that no epoch follows the admission. That held only if the errors ended at a certain phase of the rereads: with that moment varied, v0.6 fails 46 of 60 runs.
+A server that is admitted before it has reread its disk must be heard in another epoch (R12). The test now allows one epoch for that and one for the end of its repair, and no other. Its time limit is unchanged.
