@@ -220,7 +220,8 @@ R30 is narrower than its design: a late copy is compared only with the last 16,3
 
 Each log disk now starts an epoch with [a file that has the mark 0](mark-owners.md). The tests in `test/rules/marks_test.go` and `marks_seal_test.go` that took the only mark file now take the one with a mark above 0.
 `TestR12MarksStayUntilTheirSealIsFinal` expects that only the latest epoch has files. `TestR5MemberThatCannotWriteMarksAcknowledgesNothing` injects its error before the epoch starts, so that the creation still fails.
-The simulation lets the mark 0 overlap another write, and requires that its file is new. It no longer accepts a lost batch that only members that are gone have marked, beside two intact ones.
+The simulation lets the mark 0 overlap another write, and requires that its file is new. A mark may also overlap an abandoned one on another, hung disk (seed 5202567):
+that retry used to stall in the creation of its file, and touches no slot of the first. It no longer accepts a lost batch that only members that are gone have marked, beside two intact ones.
 
 `TestFailedAdmissionsToAOneMemberEpochBackOff` expected that no epoch follows the admission. That held only if the errors ended at a certain phase of the rereads: with that moment varied, v0.6 fails 46 of 60 runs.
 A server that is admitted before it has reread its disk must be heard in another epoch (R12). The test now allows one epoch for that and one for the end of its repair, and no other. Its time limit is unchanged.

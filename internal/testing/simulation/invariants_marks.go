@@ -75,7 +75,7 @@ func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
 	case f.pending == 0:
 		// It reports nothing, so it may overlap a mark on another disk.
 		return f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
-	case m.markWrites[f.log]:
+	case m.markWrites[f.log] != "" && !f.followsHungWrite():
 		s.failf("R1: %s writes to %s while another mark is in flight", m.name, f.path)
 	case f.slots[index] > f.slots[1-index] || len(data) > markSlotBytes && f.slots[0] > 0:
 		s.failf("R1: %s overwrites the newest slot of %s", m.name, f.path)
@@ -83,20 +83,33 @@ func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
 	for written := range int64(len(data) / markSlotBytes) {
 		f.slots[index+written] = f.pending
 	}
-	m.markWrites[f.log] = true
+	m.markWrites[f.log] = f.path
 	m.ledger.writtenMarks[f.log] = max(m.ledger.writtenMarks[f.log], f.pending)
 	err := f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
-	m.markWrites[f.log] = err == nil
+	if err != nil {
+		f.endWrite()
+	}
 	return err
+}
+
+// followsHungWrite reports whether the mark in flight is on another disk, which hangs. A server abandons such a call.
+func (f *observedMarks) followsHungWrite() bool {
+	m := f.disks.machine
+	earlier := m.markWrites[f.log]
+	return filepath.Dir(earlier) != filepath.Dir(f.path) && m.diskFault.isHung && m.diskFault.covers(earlier)
+}
+
+func (f *observedMarks) endWrite() {
+	if writes := f.disks.machine.markWrites; writes[f.log] == f.path {
+		writes[f.log] = ""
+	}
 }
 
 func (f *observedMarks) Sync() error {
 	m := f.disks.machine
 	f.disks.simulation.notifyEvent(eventMark, m)
 	err := f.disks.runOperation(f.path, "syncs", f.File.Sync)
-	if f.pending > 0 {
-		m.markWrites[f.log] = false
-	}
+	f.endWrite()
 	if err == nil {
 		m.ledger.marks[f.log] = max(m.ledger.marks[f.log], f.pending)
 		m.ledger.markPaths[f.path] = true

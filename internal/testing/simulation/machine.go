@@ -49,8 +49,8 @@ type machine struct {
 	initialBatches []storedBatch
 	// replicatedLogs are those for which process has opened or accepted a replication stream.
 	replicatedLogs map[cluster.EpochID]bool
-	// markWrites has the logs of which process has written a mark, with true while one is in flight.
-	markWrites map[cluster.EpochID]bool
+	// markWrites has the logs of which process has written a mark, with its path while one is in flight.
+	markWrites map[cluster.EpochID]string
 	// isClaimed is true while a fault controls the process and the directories.
 	isClaimed bool
 	// isDestroyed machines never start again.
@@ -174,7 +174,7 @@ func (s *simulation) startServer(m *machine) {
 	m.initialBatches = stored
 	m.progress.nextStep = ""
 	m.replicatedLogs = map[cluster.EpochID]bool{}
-	m.markWrites = map[cluster.EpochID]bool{}
+	m.markWrites = map[cluster.EpochID]string{}
 	clear(m.lostDuplicates)
 	for _, written := range m.overwrites {
 		written.hasWriter, written.isOpened = true, true
