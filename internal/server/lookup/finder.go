@@ -235,13 +235,19 @@ func (f *Finder) queryServers(local protocol.LookupResponse, localError error, r
 		}
 		var calls []*transport.Call
 		answered, start := f.Runtime.NewSignal(), f.Runtime.Now()
-		for _, peer := range f.Topology.Snapshot().ListAnsweringPeers() {
+		peers := f.Topology.Snapshot().ListAnsweringPeers()
+		for _, peer := range peers {
 			calls = append(calls, peer.Reads.Start(protocol.TypeLookup, transport.EncodeJSON(request), nil, answered))
 		}
 		for isNeeded := true; len(calls) > 0; {
 			index := slices.IndexFunc(calls, (*transport.Call).IsDone)
 			if index < 0 && isNeeded {
-				isNeeded = answered.Wait(context.Background(), peerTimeout-f.Runtime.Now().Sub(start))
+				if isNeeded = answered.Wait(context.Background(), peerTimeout-f.Runtime.Now().Sub(start)); !isNeeded {
+					// Heartbeats use another connection, so nothing else finds that a firewall has dropped this one.
+					for _, peer := range peers {
+						peer.Reads.DisconnectIfSilent(peerTimeout)
+					}
+				}
 				continue
 			}
 			index = max(index, 0)

@@ -3,6 +3,8 @@ package lookup
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -261,6 +263,24 @@ func TestSearchEndsAtTheFreeze(t *testing.T) {
 		page.Kind = protocol.QueryObjects
 		if entries, err := local.newFinder(servertest.NewSnapshot()).Find(view, page); len(entries) != 1 {
 			t.Errorf("page = %v, %v; expected the later entry, which may hide an earlier one", entries, err)
+		}
+	})
+}
+
+func TestLookupThatTimesOutReplacesASilentConnection(t *testing.T) {
+	servertest.RunCase(t, "silent peer", func(t *testing.T) {
+		peer := servertest.NewPeer(t, "b", func(request *transport.Request) {
+			time.AfterFunc(time.Minute, func() { request.Fail(transport.ErrTimeout) })
+		})
+		defer time.Sleep(2 * time.Minute)
+		otherCall := peer.Reads.Start(protocol.TypeStatus, nil, nil, platform.System{}.NewSignal())
+		synctest.Wait()
+		finder := new(fakeServer).newFinder(servertest.NewSnapshot(peer))
+		for response := range finder.queryServers(protocol.LookupResponse{}, diskqueue.ErrStalled, protocol.LookupRequest{}) {
+			t.Errorf("response = %+v, expected none", response)
+		}
+		if !otherCall.IsDone() {
+			t.Error("the silent connection is still in use")
 		}
 	})
 }
