@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/client/assembly"
 	"github.com/rivenmoor/chainstore/internal/client/timerange"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -61,6 +62,8 @@ type catOptions struct {
 	memoryBlobs, depth int
 	// heldFrameBytes is maxHeldFrameBytes, or less.
 	heldFrameBytes uint64
+	// A held frame moves to a temporary file beyond heldMemoryBytes.
+	heldMemoryBytes int
 }
 
 func (o *catOptions) validate() error {
@@ -98,7 +101,8 @@ func ReuseData() CatOption { return func(o *catOptions) { o.reusesData = true } 
 // SplitFrames makes Cat return a large frame as consecutive Blobs of at most MaxBlobBytes, so that it
 // need not fit into memory. See Blob.Remaining. The end of the context can stop the iteration between two
 // of them. So can a failed read, if the frame exceeds 256 MiB or with LowMemory.
-// So it is not the default. Use it if a frame may exceed the memory. See journal/cat.md.
+// A smaller frame is fetched whole first, into os.TempDir if it exceeds an eighth of the cgroup's memory limit.
+// It is not the default. Use it if a frame may exceed the memory. See journal/cat.md.
 func SplitFrames() CatOption { return func(o *catOptions) { o.splitsFrames = true } }
 
 // LowMemory makes Cat use about 16 MiB, and 3 bytes for each blob of the prefix. It then
@@ -149,7 +153,11 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth, heldFrameBytes: maxHeldFrameBytes, reportOmission: func(error) {}}
+	settings := catOptions{memoryBlobs: catMemoryBlobs, heldFrameBytes: maxHeldFrameBytes, reportOmission: func(error) {}}
+	// The held frame and the batches in flight each get half of the client's share.
+	halfBytes := resources.ReadLimits().LimitClientBytes(2*maxHeldFrameBytes) / 2
+	settings.heldMemoryBytes = halfBytes
+	settings.depth = min(max(halfBytes/maxPieceBytes, 1), catDepth)
 	for _, option := range options {
 		option(&settings)
 	}

@@ -59,7 +59,7 @@ type catOutput struct {
 	// isSpread is true for a backlog of several batches, which all members serve. New blobs are visible at the tail first.
 	isSpread bool
 	// held has fetched records that wait for the rest of a frame.
-	held fetchedBatch
+	held heldFrame
 	// frame has the earlier parts of a frame that is returned whole.
 	frame []byte
 	// frameStart is the copy that was read of the latest frame's first part.
@@ -157,7 +157,10 @@ func (o *catOutput) emitFetched() error {
 	return nil
 }
 
-func (o *catOutput) close() { o.batches.close() }
+func (o *catOutput) close() {
+	o.batches.close()
+	o.held.file.Close()
+}
 
 func (o *catOutput) submitBatch() error {
 	c := o.client
@@ -201,21 +204,19 @@ func (o *catOutput) emitBatch(batch fetchedBatch) error {
 		readyCount = slices.IndexFunc(batch.records, func(r fetchedRecord) bool { return r.group == last.group })
 	}
 	if readyCount > 0 {
-		for _, records := range [][]fetchedRecord{o.held.records, batch.records[:readyCount]} {
-			for index := range records {
-				if err := o.emitRecord(&records[index]); err != nil {
-					return err
-				}
-			}
+		if err := o.emitHeldRecords(); err != nil {
+			return err
 		}
-		o.releaseBuffers(o.held.buffers)
-		o.held = fetchedBatch{}
 	}
-	if readyCount == len(batch.records) {
-		o.releaseBuffers(batch.buffers)
-	} else {
-		o.held = fetchedBatch{append(o.held.records, batch.records[readyCount:]...), append(o.held.buffers, batch.buffers...)}
+	for index := range readyCount {
+		if err := o.emitRecord(&batch.records[index]); err != nil {
+			return err
+		}
 	}
+	if readyCount < len(batch.records) {
+		return o.holdRecords(batch.records[readyCount:], batch.buffers)
+	}
+	o.releaseBuffers(batch.buffers)
 	return nil
 }
 

@@ -52,6 +52,7 @@ func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOpt
 	r := &prefixReader{client: c, settings: settings, assembler: assembly.NewAssembler(settings.start.Writers), output: c.newCatOutput(ctx, settings, emit)}
 	r.signal = r.output.batches.signal
 	defer r.output.close()
+	defer r.closeAssembler()
 	if settings.acceptsLoss {
 		r.assembler.SkipsLostParts = true
 		r.assembler.OnOmission = func(err error) { r.omissions = append(r.omissions, err) }
@@ -170,9 +171,13 @@ func (r *prefixReader) emitFrames() error {
 	for {
 		r.mutex.Lock()
 		group, err := r.assembler.TakeGroup()
+		isRetirementDue := r.assembler.IsRetirementDue()
 		r.mutex.Unlock()
 		for ; len(r.omissions) > 0; r.omissions = r.omissions[1:] {
 			r.settings.reportOmission(r.omissions[0])
+		}
+		if group == nil && err == nil && isRetirementDue && len(r.output.lostParts) == 0 {
+			return r.retireWriters()
 		}
 		if group == nil {
 			return err
@@ -181,6 +186,24 @@ func (r *prefixReader) emitFrames() error {
 			return err
 		}
 	}
+}
+
+// retireWriters does nothing while frames are deferred, since the successors of their writers must be deferred too.
+func (r *prefixReader) retireWriters() error {
+	if err := r.output.flush(); err != nil || len(r.output.lostParts) > 0 {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.assembler.RetireIdleWriters(r.settings.memoryBlobs)
+	return nil
+}
+
+// closeAssembler may precede the end of a chain's task.
+func (r *prefixReader) closeAssembler() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.assembler.Close()
 }
 
 // endScan emits what the merger releases, and fails if a part that had a receipt is lost.

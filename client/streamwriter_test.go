@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -295,5 +296,26 @@ func TestFailedReadReturnsNoPieceOfASplitFrame(t *testing.T) {
 		if actual := strings.Join(pieces, ""); err == nil || len(pieces) < 3 || actual != "a"+large {
 			t.Errorf("%d pieces have %d bytes, %v; expected the intact frames and an error", len(pieces), len(actual), err)
 		}
+	})
+}
+
+func TestHeldFrameMovesToATemporaryFile(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		var large strings.Builder
+		for large.Len() < 5*minPieceBytes {
+			fmt.Fprint(&large, large.Len())
+		}
+		m.openStream(c, StreamConfig{}).storeFrames("a", large.String(), large.String(), "b")
+		lowLimit := func(o *catOptions) { o.heldMemoryBytes = minPieceBytes }
+		pieces, err := m.catFrames(c, &Position{}, SplitFrames(), ReuseData(), selectSmallBatches, lowLimit)
+		if actual := strings.Join(pieces, ""); err != nil || actual != "a"+large.String()+large.String()+"b" {
+			t.Errorf("the pieces have %d bytes, %v; expected every frame", len(actual), err)
+		}
+		directory := os.TempDir()
+		t.Setenv("TMPDIR", "/missing")
+		if pieces, err = m.catFrames(m.newClient(), &Position{}, SplitFrames(), selectSmallBatches, lowLimit); err == nil || !slices.Equal(pieces, []string{"a"}) {
+			t.Errorf("pieces without a temporary directory = %.5q, %v; expected the first frame and an error", pieces, err)
+		}
+		t.Setenv("TMPDIR", directory)
 	})
 }

@@ -32,7 +32,7 @@ and a position can cover them. A follower's parts of a known writer bypass the m
 A position was meant to hold each writer's next number. A time range can skip frames, and times are not monotonic in a writer's order, so a later read with that position would have lost them.
 It holds a set of numbers instead, which is one range for a reader that skips nothing. It also holds the byte ranges of the parts, which a resumed reader does not list again.
 
-A late copy is compared with the last 16,384 parts of its writer. Comparing with all would need a table on disk with three system calls per part, or a listing of the whole prefix after every restart of a spool.
+A late copy is compared with the last 16,384 parts. Comparing with all would need a table on disk with three system calls per part, or a listing of the whole prefix after every restart of a spool.
 
 Wrong guesses:
 

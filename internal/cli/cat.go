@@ -42,10 +42,7 @@ func (c *catCommand) Run(env *environment) error {
 	if c.PositionFile == nil || c.Confirm {
 		enlargePipe(env.stdout)
 	}
-	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position), client.ReuseData()}
-	if !c.JSON {
-		options = append(options, client.SplitFrames())
-	}
+	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position), client.ReuseData(), client.SplitFrames()}
 	if c.AllowIncomplete {
 		options = append(options, client.AllowIncomplete())
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 )
 
@@ -33,6 +34,9 @@ type blobOutput struct {
 	// isInFrame is true while the rest of a split frame is missing.
 	isInFrame bool
 	header    [frameHeaderBytes]byte
+	// line has the JSON of the last blob, or of the last piece of a frame.
+	line        bytes.Buffer
+	lineEncoder frontend.BlobLineEncoder
 	// positionPath is empty without a position file.
 	positionPath string
 
@@ -112,11 +116,11 @@ func (o *blobOutput) copyBlobs(ctx context.Context, store *client.Client, prefix
 func (o *blobOutput) writeBlob(blob client.Blob) error {
 	data := blob.Data
 	if o.isJSON {
-		var line bytes.Buffer
-		if err := (&environment{stdout: &line}).printJSON(blob); err != nil {
+		o.line.Reset()
+		if err := o.lineEncoder.Encode(&o.line, blob); err != nil {
 			return err
 		}
-		data = line.Bytes()
+		data = o.line.Bytes()
 	}
 	var header []byte
 	if o.isFramed && !o.isInFrame {

@@ -65,7 +65,7 @@ var _ = registerMutants([]mutant{
 		{"../client/lostparts.go", "; isLost {", "; isLost && false {"},
 	}},
 	{"R30", "A successor is returned beyond a lost part", lostPartStop, []edit{
-		{"client/assembly/assembler.go", "&lineage{w.predecessor, a.writers[w.predecessor.Writer].predecessors}", "&lineage{w.predecessor, nil}"},
+		{"client/assembly/assembler.go", "&lineage{w.predecessor, a.loadWriter(w.predecessor.Writer).predecessors}", "&lineage{w.predecessor, nil}"},
 	}},
 	{"R30", "A frame gets the bytes of a deferred one", testID{"client", "TestFrameAfterADeferredOneHasNoneOfItsBytes"}, []edit{
 		{"../client/lostparts.go", "o.frame = o.frame[:0]\n\tif r.remainingBytes == 0 {", "if r.remainingBytes == 0 {"},

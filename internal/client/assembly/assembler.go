@@ -6,18 +6,20 @@
 package assembly
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
-	// comparedPartCount is the number of a writer's returned parts with which a later copy is compared.
+	// comparedPartCount is the number of the last returned parts with which a later copy is compared.
 	comparedPartCount = 1 << 14
 	// lossScanCount scans in a row must end with the same gap. The first may have listed the chain of the
 	// missing part too early. The second finds it, and an ordering.Merger may hold it for two more.
@@ -65,18 +67,12 @@ type waitingPart struct {
 	layout record.Part
 }
 
-// fingerprint is equal for the copies of a part.
-type fingerprint struct {
-	sequence uint64
-	content  checksum.Sum
-}
-
-func (p *waitingPart) computeFingerprint() fingerprint {
+// computeFingerprint returns what is equal for the copies of a part.
+func (p *waitingPart) computeFingerprint() checksum.Sum {
 	layout := p.layout
 	layout.ReceiptCount = 0    // A restarted writer knows of more receipts.
 	layout.StartsFrame = false // It may also be of a later release.
-	content := p.Checksum.Extend(layout.Append(nil, p.Length))
-	return fingerprint{p.Request.Sequence, content}
+	return p.Checksum.Extend(layout.Append(nil, p.Length))
 }
 
 // writer is the state of one stream writer.
@@ -88,8 +84,6 @@ type writer struct {
 	next, missing uint64
 	waiting       map[uint64]*waitingPart
 	progress      writerProgress
-	// returned is a ring of the last returned parts.
-	returned []fingerprint
 	// receiptCount is the highest that a part of this writer, or of a successor, states.
 	receiptCount uint64
 	// successors wait for the part of this writer that they name.
@@ -122,13 +116,18 @@ type Assembler struct {
 	waitingCount   int
 	copies         []ordering.Record
 	omitted        []PartRange
+	// recent and older have the fingerprints of the last comparedPartCount returned parts, or up to twice as many.
+	recent, older map[record.RequestID]checksum.Sum
+	// retired is nil, or has the next sequence of writers that were unloaded. That left keptCount writers.
+	retired   *spill.Map
+	keptCount int
 	// groupCount and copyCount only grow.
 	groupCount, copyCount uint64
 }
 
 // NewAssembler returns an assembler that omits the frames of progress, which it does not modify.
 func NewAssembler(progress Progress) *Assembler {
-	return &Assembler{writers: map[record.Digest]*writer{}, progress: progress}
+	return &Assembler{writers: map[record.Digest]*writer{}, progress: progress, recent: map[record.RequestID]checksum.Sum{}}
 }
 
 func (a *Assembler) loadWriter(id record.Digest) *writer {
@@ -138,7 +137,7 @@ func (a *Assembler) loadWriter(id record.Digest) *writer {
 		if progress := a.progress.writers[id]; progress != nil {
 			w.progress = *progress
 		}
-		w.moveTo(1)
+		w.moveTo(a.findNext(id))
 		a.writers[id] = w
 		a.ordered = append(a.ordered, w)
 	}
@@ -153,7 +152,7 @@ func (w *writer) moveTo(sequence uint64) {
 
 // HasStarted reports whether a frame of the writer id has been returned or processed.
 func (a *Assembler) HasStarted(id record.Digest) bool {
-	return a.progress.writers[id] != nil || a.writers[id] != nil && a.writers[id].next > 1
+	return a.progress.writers[id] != nil || a.findNext(id) > 1
 }
 
 // WaitingCount returns the number of parts that are found and not returned.
@@ -175,11 +174,14 @@ func (a *Assembler) Add(r ordering.Record) error {
 	}
 	part := &waitingPart{r, layout}
 	w, sequence := a.loadWriter(r.Request.Writer), r.Request.Sequence
+	if err := a.checkRetired(); err != nil {
+		return err
+	}
 	w.receiptCount = max(w.receiptCount, layout.ReceiptCount)
 	if sequence < w.next || w.waiting[sequence] != nil || w.progress.hasPart(sequence) {
 		a.copies = append(a.copies, r)
 		a.copyCount++
-		return w.compareCopy(part)
+		return a.compareCopy(w, part)
 	}
 	if layout.Predecessor.Sequence > 0 {
 		predecessor := a.loadWriter(layout.Predecessor.Writer)
@@ -200,26 +202,23 @@ func (a *Assembler) markReady(w *writer) {
 	}
 }
 
-func (w *writer) compareCopy(part *waitingPart) error {
+func (a *Assembler) compareCopy(w *writer, part *waitingPart) error {
 	actual := part.computeFingerprint()
-	expected := actual
-	if first := w.waiting[actual.sequence]; first != nil {
+	expected := cmp.Or(a.recent[part.Request], a.older[part.Request], actual)
+	if first := w.waiting[part.Request.Sequence]; first != nil {
 		expected = first.computeFingerprint()
-	} else if index := actual.sequence % comparedPartCount; index < uint64(len(w.returned)) && w.returned[index].sequence == actual.sequence {
-		expected = w.returned[index]
 	}
 	if actual != expected {
-		return protocol.Errorf(protocol.ChecksumMismatch, "writer %x has stored two different parts with number %d, one at offset %d of file %q", w.id, actual.sequence, part.Offset, part.File)
+		return protocol.Errorf(protocol.ChecksumMismatch, "writer %x has stored two different parts with number %d, one at offset %d of file %q", w.id, part.Request.Sequence, part.Offset, part.File)
 	}
 	return nil
 }
 
-func (w *writer) rememberPart(part *waitingPart) {
-	index := int(part.Request.Sequence % comparedPartCount)
-	if index >= len(w.returned) {
-		w.returned = append(w.returned, make([]fingerprint, index+1-len(w.returned))...)
+func (a *Assembler) rememberPart(part *waitingPart) {
+	if len(a.recent) == comparedPartCount {
+		a.older, a.recent = a.recent, make(map[record.RequestID]checksum.Sum, comparedPartCount)
 	}
-	w.returned[index] = part.computeFingerprint()
+	a.recent[part.Request] = part.computeFingerprint()
 }
 
 // hasGroup advances w.missing, and reports whether the parts below it complete a frame that may be returned.
@@ -240,7 +239,7 @@ func (w *writer) completeFrame() bool {
 
 // isBeforePredecessor reports whether the frames of w must wait for those of an earlier writer.
 func (a *Assembler) isBeforePredecessor(w *writer) bool {
-	return w.predecessor.Sequence > 0 && a.writers[w.predecessor.Writer].next <= w.predecessor.Sequence
+	return w.predecessor.Sequence > 0 && a.findNext(w.predecessor.Writer) <= w.predecessor.Sequence
 }
 
 // TakeGroup returns the earliest next group of any writer, or nil if no writer has one.
@@ -249,8 +248,8 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 		a.skipLostFrames(w)
 	}
 	a.ready = slices.DeleteFunc(a.ready, func(w *writer) bool { return !a.hasGroup(w) })
-	if len(a.ready) == 0 {
-		return nil, nil
+	if err := a.checkRetired(); err != nil || len(a.ready) == 0 {
+		return nil, err
 	}
 	w := a.ready[0]
 	for _, other := range a.ready[1:] {
@@ -259,7 +258,7 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 		}
 	}
 	if w.predecessor.Sequence > 0 && w.predecessors == nil {
-		w.predecessors = &lineage{w.predecessor, a.writers[w.predecessor.Writer].predecessors}
+		w.predecessors = &lineage{w.predecessor, a.loadWriter(w.predecessor.Writer).predecessors}
 	}
 	group := &Group{
 		Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies, Omitted: a.omitted,
@@ -270,7 +269,7 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 	for sequence := w.next; sequence < w.missing; sequence++ {
 		group.Parts = append(group.Parts, w.waiting[sequence].Record)
 		group.SizeBytes += w.waiting[sequence].Length
-		w.rememberPart(w.waiting[sequence])
+		a.rememberPart(w.waiting[sequence])
 		delete(w.waiting, sequence)
 	}
 	if len(group.Parts) > 1 && len(group.Layout.Frames) > 0 {

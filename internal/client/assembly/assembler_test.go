@@ -286,3 +286,41 @@ func FuzzProgress(f *testing.F) {
 		}
 	})
 }
+
+func TestRetiredWritersTakeNoMemoryAndRepeatNothing(t *testing.T) {
+	const writerCount = 3 * minRetiredCount
+	newWriterPart := func(index int, sequence uint64) ordering.Record {
+		var layout record.Part
+		if index > 0 && sequence == 1 {
+			layout.Predecessor = record.RequestID{Writer: record.Digest{1, byte(index - 1), byte((index - 1) >> 8)}, Sequence: 1}
+		}
+		part := newPart(1, sequence, layout)
+		part.Request.Writer = record.Digest{1, byte(index), byte(index >> 8)}
+		return part
+	}
+	a := NewAssembler(Progress{})
+	defer a.Close()
+	expectGroups := func(part ordering.Record, expected int) {
+		t.Helper()
+		err, actual := a.Add(part), 0
+		for group, _ := a.TakeGroup(); group != nil; group, _ = a.TakeGroup() {
+			actual++
+		}
+		if a.IsRetirementDue() {
+			a.RetireIdleWriters(100)
+		}
+		if err != nil || actual != expected || len(a.writers) > minRetiredCount+4 {
+			t.Fatalf("part %v gives %d groups, %v with %d writers in memory; expected %d", part.Request, actual, err, len(a.writers), expected)
+		}
+	}
+	expectGroups(parsePart("a2"), 0)
+	for _, pass := range []struct {
+		sequence uint64
+		expected int
+	}{{1, 1}, {1, 0}, {2, 1}} {
+		for index := range writerCount {
+			expectGroups(newWriterPart(index, pass.sequence), pass.expected)
+		}
+	}
+	expectGroups(parsePart("a1"), 2)
+}

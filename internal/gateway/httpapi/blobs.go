@@ -3,9 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"cmp"
-	"encoding/base64"
 	"encoding/json"
-	"io"
 	"net/http"
 	"time"
 
@@ -82,11 +80,10 @@ func (x *exchange) findQueryValue(name string) *string {
 	return new(x.query.Get(name))
 }
 
-// blobLineWriter writes the JSON of each blob or frame without holding its encoded data in memory.
+// blobLineWriter writes a line for each blob, frame and omission.
 type blobLineWriter struct {
-	output *bufio.Writer
-	// encoder is nil between lines.
-	encoder io.WriteCloser
+	output  *bufio.Writer
+	encoder frontend.BlobLineEncoder
 	// omissions wait for the start of a line.
 	omissions []error
 }
@@ -103,24 +100,9 @@ func (w *blobLineWriter) writeOmissions() {
 
 // writeBlob ends the line unless the frame of blob continues.
 func (w *blobLineWriter) writeBlob(blob client.Blob) error {
-	const lineEnd = `"}`
-	data := blob.Data
-	if w.encoder == nil {
+	if !w.encoder.IsInLine() {
 		w.writeOmissions()
-		blob.Data = []byte{}
-		line, err := json.Marshal(blob) // It ends with the empty string of Data.
-		if err != nil {
-			return err
-		}
-		// A bufio.Writer repeats its first error, so only the last writes are checked.
-		_, _ = w.output.Write(line[:len(line)-len(lineEnd)])
-		w.encoder = base64.NewEncoder(base64.StdEncoding, w.output)
 	}
-	if _, err := w.encoder.Write(data); err != nil || blob.Remaining > 0 {
-		return err
-	}
-	closeError := w.encoder.Close()
-	w.encoder = nil
-	_, err := w.output.WriteString(lineEnd + "\n")
-	return cmp.Or(closeError, err)
+	w.encoder.EscapesHTML = true
+	return w.encoder.Encode(w.output, blob)
 }

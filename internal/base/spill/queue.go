@@ -1,0 +1,19 @@
+package spill
+
+// Queue holds bytes in its file, and returns them in order. The zero value is empty.
+type Queue struct {
+	temporaryFile
+	readOffset, writeOffset int64
+}
+
+// Write adds data.
+func (q *Queue) Write(data []byte) {
+	q.writeAt(data, q.writeOffset)
+	q.writeOffset += int64(len(data))
+}
+
+// Read fills data with the next bytes.
+func (q *Queue) Read(data []byte) {
+	q.readAt(data, q.readOffset)
+	q.readOffset += int64(len(data))
+}
