@@ -52,7 +52,11 @@ type mirrorScript struct {
 }
 
 func runMirrorScript(t *testing.T, steps func(s *mirrorScript)) {
-	runScriptWithSeeds(t, 0, mirrorSeedCount, func(base *script) {
+	runMirrorScriptWithSeeds(t, 0, mirrorSeedCount, steps)
+}
+
+func runMirrorScriptWithSeeds(t *testing.T, firstSeed, count uint64, steps func(s *mirrorScript)) {
+	runScriptWithSeeds(t, firstSeed, count, func(base *script) {
 		s := &mirrorScript{script: base, store: storetest.NewMemoryStore(), agentKeys: loadAgentKeys(), agentHost: base.network.AddHost("agent")}
 		s.requireNoError(repository.Initialize(context.Background(), s.store, loadAgentKeys(), loadEscrowKeys(), layout.Root{ClusterID: clusterID, Generation: 1}, 0))
 		s.changeMap(func(next *cluster.Map) { next.Mirror = &cluster.Mirror{Generation: 1} })

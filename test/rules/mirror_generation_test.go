@@ -174,7 +174,11 @@ func TestR36RestoreSkipsAnAbandonedOne(t *testing.T) {
 				if isContinued {
 					s.continueGenerationAsEarlierRelease()
 				}
-				s.finishSiteRestore(s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)})
+				restore, site := s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)}
+				s.failReads(s.listLogObjects(s.readLatestProjection().Epoch))
+				s.expectSiteRefusal(restore, site, "is unreadable")
+				s.store.Intercept = nil
+				s.finishSiteRestore(restore, site)
 				s.sendRead(beyondLimit).expectData("beyond the limit")
 				s.sendRead(later).expectData("in a later epoch")
 				expectEqual(s.script, "has the old site's revocation", len(s.readMap().RevokedTokens) == 1, isContinued)

@@ -129,8 +129,10 @@ type session struct {
 	limiter                              *rateLimiter
 	// progress follows an upload, and publication the check of the store that lets it be reported.
 	progress, publication platform.Signal
-	mapLock               platform.Lock
-	isDiscovering         atomic.Bool
+	// closure ends the wait for the next audit, which a simulated runtime does not do for a context.
+	closure       platform.Signal
+	mapLock       platform.Lock
+	isDiscovering atomic.Bool
 
 	// mutex also guards the chains and their logs.
 	mutex      sync.Mutex
@@ -160,7 +162,7 @@ type session struct {
 func newSession(config Config, servers *serverPool, m *cluster.Map) *session {
 	tasks := platform.NewTaskGroup(config.Runtime)
 	return &session{
-		Config: config, tasks: tasks, servers: servers, mirror: m.Mirror, clusterMap: m, progress: tasks.NewSignal(), publication: tasks.NewSignal(),
+		Config: config, tasks: tasks, servers: servers, mirror: m.Mirror, clusterMap: m, progress: tasks.NewSignal(), publication: tasks.NewSignal(), closure: tasks.NewSignal(),
 		chunkMemory: newQuota(tasks, chunkMemoryBytes), packUploads: newQuota(tasks, maxPackUploads),
 		taskMemory: newQuota(tasks, taskMemoryBytes), polledAddresses: map[string]bool{},
 		limiter: &rateLimiter{tasks: tasks, bytesPerSecond: config.MaxBytesPerSecond},
@@ -205,6 +207,7 @@ func (s *session) open(ctx context.Context) (err error) {
 
 func (s *session) close() {
 	s.tasks.Stop()
+	s.closure.Notify()
 	s.tasks.Wait()
 }
 

@@ -30,7 +30,7 @@ const (
 func (s *session) runAudits() {
 	ctx, interval := s.tasks.Context(), cmp.Or(s.AuditInterval, defaultAuditInterval)
 	for delay := min(interval, firstAuditDelay); ; {
-		s.tasks.Sleep(delay)
+		s.closure.Wait(ctx, delay)
 		if s.checkUploadable() != nil {
 			return
 		}

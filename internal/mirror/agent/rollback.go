@@ -47,10 +47,11 @@ func (s *session) checkHistory(c *chain, history *cluster.History) error {
 }
 
 // checkAgainstStore precedes the upload of projection, which is in history. Another agent may have mirrored more than
-// this one knows of, so it lists the logs that projection seals finally, and the chain's epochs if listsEpochs.
+// this one knows of, so it lists the logs that projection seals finally, and the generations and epochs if listsEpochs.
 func (s *session) checkAgainstStore(c *chain, history *cluster.History, projection *cluster.Projection, listsEpochs bool) error {
 	if listsEpochs {
-		if err := s.loadForeignEpochs(c, history); err != nil {
+		// A rollback may have undone the start of a later generation, which has what followed.
+		if err := cmp.Or(s.repository.CheckCurrent(s.tasks.Context()), s.loadForeignEpochs(c, history)); err != nil {
 			return err
 		}
 	}

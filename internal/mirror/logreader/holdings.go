@@ -82,8 +82,10 @@ func (r *Reader) checkReadable(listed object) (err error) {
 func collectHoldings(objects []object) (holdings protocol.MirrorHoldings) {
 	var held, usable []rangeset.Range
 	for _, listed := range objects {
-		if !listed.damage.isUnusable {
-			held, usable = append(held, listed.held...), append(usable, listed.usable)
+		held = append(held, listed.held...)
+		// Damage to a pack without a record is that of a failed upload.
+		if !listed.damage.isUnusable && (listed.Kind != layout.KindPack || listed.hasRecord) {
+			usable = append(usable, listed.usable)
 		}
 	}
 	holdings.Held = rangeset.Collect(held)

@@ -14,6 +14,9 @@ import (
 // ErrWouldLoseData reports a restore that lacks something which the store may hold.
 var ErrWouldLoseData = errors.New("refused: the restore would give up what the store may hold")
 
+// ErrUnreadableObjects is ErrWouldLoseData if one of those is an object that may be readable later.
+var ErrUnreadableObjects = fmt.Errorf("%w", ErrWouldLoseData)
+
 // A refusal names at most maxNamedLossCount losses, after which the inspection ends.
 const maxNamedLossCount = 16
 
@@ -77,10 +80,12 @@ func (l *lossList) check() error {
 	lines = lines[:min(len(lines), maxNamedLossCount)]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	cause := ErrWouldLoseData
 	if len(l.keys) > 0 {
+		cause = ErrUnreadableObjects
 		lines = append(lines, "For an unreadable object, repair the store, or add every key that was ever in use to the key file.")
 	}
-	return fmt.Errorf("%w:\n%s\nTo give that up instead, pass --accept-data-loss", ErrWouldLoseData, strings.Join(lines, "\n"))
+	return fmt.Errorf("%w:\n%s\nTo give that up instead, pass --accept-data-loss", cause, strings.Join(lines, "\n"))
 }
 
 // ListAcceptedLosses describes what the last inspection has given up.

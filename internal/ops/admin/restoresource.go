@@ -87,8 +87,9 @@ func (s *sourceSelection) inspectGeneration(ctx context.Context, generation uint
 		}
 	}
 	parentInspector, parentSite, err := s.inspectGeneration(ctx, source.FindParent())
-	// That restore has decided what the parent leaves to an operator.
-	if errors.Is(err, recovery.ErrWouldLoseData) || errors.Is(err, protocol.InvalidArgument) || errors.Is(err, protocol.DataLost) || repository.IsObjectFailure(err) {
+	// That restore has decided what the parent leaves to an operator. An unknown result decides nothing.
+	needsDecision := errors.Is(err, recovery.ErrWouldLoseData) && !errors.Is(err, recovery.ErrUnreadableObjects)
+	if needsDecision || errors.Is(err, protocol.InvalidArgument) || errors.Is(err, protocol.DataLost) || protocol.ClassifyRead(err) == protocol.ReadInvalid {
 		return inspector, site, nil
 	}
 	if err == nil && !isAheadOfRestore(parentSite, site) {

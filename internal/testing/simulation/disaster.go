@@ -151,9 +151,12 @@ func (s *simulation) restoreFromMirror(d disaster) error {
 		s.registry = &emptied
 	}
 	servers := s.addServers(chainCount * cluster.ReplicaCount)
+	site := admin.Site{ClusterID: clusterID, Servers: servers}
 	command := func(restore admin.Restore) (*admin.Plan, error) {
 		if d.isSite {
-			return admin.RestoreSite(context.Background(), restore, admin.Site{ClusterID: clusterID, Servers: servers})
+			plan, err := admin.RestoreSite(context.Background(), restore, site)
+			s.followGenerationAdvice(&site, err)
+			return plan, err
 		}
 		return admin.RestoreChain(context.Background(), restore, d.chainID, servers)
 	}
@@ -172,6 +175,9 @@ func (s *simulation) restoreFromMirror(d disaster) error {
 	} else {
 		s.repeatRestore(command)
 		s.counters["restore: chain"]++
+		if err := s.repeatInterruptedEnable(); err != nil {
+			return err
+		}
 	}
 	// The earlier agents go on, as those of an old site would.
 	s.startAgent(s.addAgent(cluster.DefaultMirrorAgent))
@@ -184,6 +190,9 @@ func (s *simulation) restoreFromMirror(d disaster) error {
 func (s *simulation) repeatRestore(command func(admin.Restore) (*admin.Plan, error)) {
 	for range s.Random.IntN(3) {
 		kind := pick(s.Scheduler, storeLoses, storeCorrupts, storeLosesReply, storeBreaksRead, storeRefuses)
+		if s.profile.hasMirrorEvents && s.DrawBool(0.5) {
+			kind = storeFailsRead
+		}
 		s.mirror.store.probabilities[kind] = pick(s.Scheduler, 0, 0.02, 0.2)
 		if s.runRestoreCommand(s.DrawDuration(0, 100*s.mirror.store.maxLatency), command) != nil {
 			s.counters["restore: failed or killed"]++
@@ -224,7 +233,12 @@ func (s *simulation) finishRestore() error {
 	if _, err := store.Append(ctx, "restored", []byte("first")); err != nil {
 		return fmt.Errorf("append after the restore: %w", err)
 	}
-	if err := cmp.Or(s.checkRestoredReceipts(earlyClient, phaseCopying), s.checkRestoredReceipts(store, phaseUnwaived)); err != nil {
+	if s.profile.hasMirrorEvents {
+		s.mirror.store.probabilities[storeFailsRead] = pick(s.Scheduler, 0, 0.05, 0.5)
+	}
+	err = s.checkRestoredReceipts(earlyClient, phaseCopying)
+	delete(s.mirror.store.probabilities, storeFailsRead)
+	if err := cmp.Or(err, s.checkRestoredReceipts(store, phaseUnwaived)); err != nil {
 		return fmt.Errorf("before the waiver: %w", err)
 	}
 	s.mirror.batchesBeforeWaivers = s.listRestorableBatches()

@@ -32,3 +32,14 @@ func TestRestoreSeeds(t *testing.T) {
 		"restore: object lost", "restore: receipt lost", "restore: receipt read", "restore: receipt unavailable during the copy", "restore: stream checked",
 	})
 }
+
+func TestMirrorEventSeeds(t *testing.T) {
+	drawEventProfile := func(s *scheduler.Scheduler) profile {
+		p := drawDisasterProfile(s)
+		p.addMirrorEvents()
+		return p
+	}
+	runSeeds(t, drawEventProfile, *seedCount/10, []string{
+		"fault: key rotation", "fault: new generation", "mirror store: object unreadable", "restore: abandoned", "restore: chain", "restore: site", "restore: receipt read",
+	})
+}

@@ -28,26 +28,28 @@ const mirrorRecoveryTimeout = 90 * time.Second
 
 var mirrorRoot = layout.Root{ClusterID: clusterID, Generation: 1}
 
-type mirrorKeys struct{ agent, escrow repository.Keys }
+type mirrorKeys struct{ agent, escrow, rotated repository.Keys }
 
 // loadMirrorKeys returns random keys. Like the ciphertext, they have no effect on a run.
-var loadMirrorKeys = sync.OnceValue(func() mirrorKeys {
-	generateKeys := func() repository.Keys {
-		content, err := repository.GenerateKeyFile()
-		keys, parseErr := repository.ParseKeys(content)
-		if err = cmp.Or(err, parseErr); err != nil {
-			panic(err)
-		}
-		return keys
+var loadMirrorKeys = sync.OnceValue(func() mirrorKeys { return mirrorKeys{generateMirrorKeys(), generateMirrorKeys(), generateMirrorKeys()} })
+
+func generateMirrorKeys() repository.Keys {
+	content, err := repository.GenerateKeyFile()
+	keys, parseErr := repository.ParseKeys(content)
+	if err = cmp.Or(err, parseErr); err != nil {
+		panic(err)
 	}
-	return mirrorKeys{generateKeys(), generateKeys()}
-})
+	return keys
+}
 
 // mirrorState is the mirror of a run whose profile has one.
 type mirrorState struct {
 	store  *mirrorStore
 	agents []*agentHost
 	writes frameDecoder
+	// agentKeys is the agents' key file. isOperatorBusy is true during one of mirrorEvents.
+	agentKeys      repository.Keys
+	isOperatorBusy bool
 	// requestCount counts the requests to the store, the objects that it has listed, and the requests of agents to servers.
 	requestCount int
 
@@ -112,6 +114,7 @@ func (s *simulation) startMirror(clusterMap *cluster.Map) error {
 		writes: frameDecoder{}, auditInterval: pick(s.Scheduler, 0, 4*time.Second, 10*time.Second), maxBytesPerSecond: pick[uint64](s.Scheduler, 0, 0, 4<<20),
 	}
 	keys := loadMirrorKeys()
+	s.mirror.agentKeys = keys.agent
 	if err := repository.Initialize(context.Background(), s.mirror.store, keys.agent, keys.escrow, mirrorRoot, 0); err != nil {
 		return err
 	}
@@ -150,7 +153,7 @@ func (s *simulation) addAgent(name string) *agentHost {
 func (s *simulation) newAgentConfig(a *agentHost) agent.Config {
 	a.process = s.NewProcess(a.host.Address)
 	config := agent.Config{
-		Name: a.name, Store: s.mirror.store, Keys: loadMirrorKeys().agent, AuditInterval: s.mirror.auditInterval, MaxBytesPerSecond: s.mirror.maxBytesPerSecond,
+		Name: a.name, Store: s.mirror.store, Keys: s.mirror.agentKeys, AuditInterval: s.mirror.auditInterval, MaxBytesPerSecond: s.mirror.maxBytesPerSecond,
 		Runtime: a.process, Network: a.host.Attach(a.process), Logger: slog.New(logHandler{simulation: s, name: a.host.Address}),
 	}
 	for index := range maxMachineCount {

@@ -32,6 +32,8 @@ const (
 	storeIsFull     storeFault = "store full"
 	storeRefuses    storeFault = "credentials refused"
 	storeListsStale storeFault = "stale listing"
+	// storeFailsRead is none of storeFaults, but one of mirrorEvents.
+	storeFailsRead storeFault = "object unreadable"
 )
 
 var storeFaults = []storeFault{
@@ -152,6 +154,9 @@ func (m *mirrorStore) Get(_ context.Context, key string, offset, lengthBytes int
 	object := m.objects[key]
 	if !object.isPresent || object.readableTime > m.simulation.Elapsed() {
 		return nil, protocol.Errorf(protocol.NotFound, "the store has no object %s", key)
+	}
+	if m.drawFault(storeFailsRead) {
+		return nil, objectstore.ErrUnreadable
 	}
 	data := object.encrypted[min(offset, int64(len(object.encrypted))):]
 	if lengthBytes > 0 {

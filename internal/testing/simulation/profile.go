@@ -66,6 +66,8 @@ type profile struct {
 	hasRollback bool
 	// hasMirror runs agents that copy the cluster to a faulty store. drawProfile never sets it.
 	hasMirror bool
+	// hasMirrorEvents adds mirrorEvents, and read errors during a restore.
+	hasMirrorEvents bool
 	// disasterCount times, a chain or the site is destroyed and restored from the mirror. drawProfile never sets it.
 	disasterCount int
 	// instrumentCount hosts write streams. drawProfile sets neither that nor limitsFrameLatency.
