@@ -36,6 +36,16 @@ The loader verifies payloads in order, before they are sent. With the concurrent
 Blocking as at `--spool-size` would be simplest, but the manual promises `no space`. So the writer waits while parts get receipts, and fails after a timeout without one. If only the
 newest segment is left, and no new one fits, it is truncated once the marks say that its frames are acknowledged.
 
+## Cost
+
+Three alternating runs on a loaded, shared machine whose disk syncs quickly, so they are only an indication.
+
+| Case | v0.6 | Version 2 |
+| --- | --- | --- |
+| Frames of 1 MiB, MB/s | 303, 342, 303 | 328, 305, 337 |
+| Frames of 4 KiB, MB/s | 272, 60, 226 | 207, 220, 241 |
+| One frame's acknowledgment, median in ms | 0.97, 0.88, 0.85 | 0.89, 1.13, 0.96 |
+
 ## Limits
 
 - An I/O error of a read fails the stream, and gives up nothing, since it may be transient.
