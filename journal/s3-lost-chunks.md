@@ -17,20 +17,40 @@ After a waiver, a 404 is no proof, and only a header says so. No S3 client reads
 | Exempt an array whose metadata is newer than the waiver | Safety would depend on the uploader's clock |
 | **Exempt an array whose metadata records the current declared losses** | Chosen |
 
-Every waiver follows a declaration in the cluster map. When S3 stores `zarr.json`, `.zarray` or `.zmetadata`, it adds a digest of the declared losses, if there are any. An absent chunk
-gets 404 only while that digest is current. An old map at the upload only withholds the exemption. The read compares with the newest map of a sample of servers.
+Every waiver follows a declaration in the cluster map. When S3 stores `zarr.json` or `.zarray` in a directory without chunks, it adds a digest of the declared losses, if there are any. An absent chunk
+gets 404 only while its array has the current digest. An old map at the upload only withholds the exemption. The read compares with the newest map of a sample of servers.
 A repeated upload keeps the first metadata, and a copy gets no digest, so neither renews an array.
-
-The nearest of those objects above the key decides. Without any, a key counts as a chunk only in the form `c/1/2` or below `.zarr/`, so that `samples/7` keeps its 404.
 
 The status is 409. A 500 is retried for a long time, and some readers take 403 for absence.
 
 s3fs answers from a cached listing without a request, so the manual's settings turn that cache off.
 
+## The second version
+
+The first version let the nearest metadata above the key decide, and took every number below `.zarr/` for a chunk. A model acting as a tester broke both:
+a new group exempted the lost arrays below it, and mode `w` could not create `new.zarr/0`. Now:
+
+- Only an array's own metadata exempts, which takes reading `node_type`. Consolidated metadata shows that arrays exist, and never exempts.
+- Metadata that follows a chunk gets no digest, so a writer that resumes does not exempt an array of which any chunk remains.
+- Every GET of a key that ends like a chunk is refused without an exemption. No upload of the documented tools needs one.
+- Only the HEAD of s3fs for a plain number, with no array above it, keeps its 404. The name `.zarr/` means nothing any more.
+
+| Option | Result |
+| --- | --- |
+| Delete the exemption, which is the simplest rule | With zarr 3.4, `array[:] = 3` read no chunk of 8 unsharded arrays, but 5 edge shards of a 9x9 array with 4x4 shards. Such uploads would fail for ever |
+| Answer an absent shard with an empty body, which the writer takes for absence | The reader of a whole shard uses the same function, and gets fill values |
+| Keep refusing numbers below `.zarr/` | The request for a new node and that for a chunk whose metadata is lost are equal, and so are the stored objects. OME-Zarr could not be created with mode `w` |
+| Tell those apart by the listing that precedes a creation | Needs state across requests and servers. Not built |
+| s3fs-fuse with a `read` token, which cannot upload: 409 for its HEAD | Tried with 1.90, which reported the file as absent |
+| The same with 403 | Tried: zarr failed, but only because the chunk appeared as an empty file, which is another wrong answer |
+| Refuse listings that have a chunk, for rclone's mount and s3fs's listing cache | `rclone copy` and s3fs's `get` send the same requests |
+
+A listing for s3fs begins its response after 2 s, before the loss may be known. Aborting it would fail every slow listing, so it gets an XML comment instead of the header.
+
 ## Cost and limits
 
-- A sparse array cannot be read through S3 if it is older than the last declared loss, or was not stored through S3. Nor can a part of its absent chunk be written. `chainstore://` reads it with `allow_incomplete=True`.
-- A flagged 404 for a numbered key costs up to three lookups per directory above it, and a sample of maps. That was not timed. Clusters without a waiver pay nothing.
-- A mount, and s3fs with its listing cache, never ask for the chunk, so zarr still reads fill values there. Refusing the listing would end those tools.
-- So does a process that has opened a format 2 array outside `.zarr/` before all of its metadata was lost.
+- A sparse array cannot be read through S3 if it is older than the last declared loss, or if S3 did not store its metadata before its chunks, as `rclone copy` may not. Nor can a part of its absent chunk be written. `chainstore://` reads it with `allow_incomplete=True`.
+- A flagged 404 for a numbered key costs up to three lookups and a read per directory above it, and a sample of maps. Storing metadata costs a listing, which needs every chain. Neither was timed. Clusters without a declared loss pay nothing.
+- zarr still reads fill values in four cases, each shown on a restored cluster: through a mount; through s3fs with its listing cache; in an open array of format 2 with plain numbers as keys, whose metadata is all lost;
+  and after a writer has created a wholly lost array again. The first version covered the third case below `.zarr/`.
 - Servers of v0.6 answer 404 until they are upgraded.

@@ -3,13 +3,20 @@
 package tools_test
 
 import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
@@ -72,25 +79,28 @@ func TestToolsAfterAWaiver(t *testing.T) {
 	// The second array is created after the first waiver, which says nothing about the second loss.
 	for _, name := range []string{"first", "second"} {
 		runStep("create_arrays " + name)
-		loseObjects(t, s.cluster, func() { runStep("write_chunks " + name + " 4") }, func() { runStep("write_chunks " + name + " 0") })
+		loseObjects(t, s.cluster, func() { runStep("write_last_chunks " + name) }, func() { runStep("write_first_chunks " + name) })
 		runStep("check_lost_chunks " + name)
 	}
 	runStep("repair_array first")
 	runStep("check_new_arrays new")
 	for _, request := range []struct {
-		method, key    string
-		expectedStatus int
+		method, key, userAgent string
+		expectedStatus         int
 	}{
-		{http.MethodGet, "first/v3/c/7", http.StatusConflict},
-		{http.MethodGet, "no-metadata/c/0/0", http.StatusConflict},
-		{http.MethodGet, "no-metadata.zarr/0.0", http.StatusConflict},
-		{http.MethodGet, "samples/7", http.StatusNotFound},
-		{http.MethodHead, "first/v3/c/7", http.StatusNotFound},
-		{http.MethodGet, "first/v3/.zattrs", http.StatusNotFound},
-		{http.MethodGet, "first/v3/c/7/", http.StatusNotFound},
+		{http.MethodGet, "first/v3/c/7", "", http.StatusConflict},
+		{http.MethodGet, "no-metadata/c/0/0", "", http.StatusConflict},
+		{http.MethodGet, "no-metadata.zarr/0.0", "", http.StatusConflict},
+		{http.MethodGet, "samples/7", "", http.StatusConflict},
+		{http.MethodHead, "samples/7", "aiobotocore", http.StatusNotFound},
+		{http.MethodHead, "no-metadata/0.0", "aiobotocore", http.StatusConflict},
+		{http.MethodHead, "first/v3/c/7", "", http.StatusNotFound},
+		{http.MethodGet, "first/v3/.zattrs", "", http.StatusNotFound},
+		{http.MethodGet, "first/v3/c/7/", "", http.StatusNotFound},
 	} {
 		httpRequest, err := http.NewRequestWithContext(t.Context(), request.method, s.cluster.FormatS3URL(0)+"/lab/"+request.key, nil)
 		testutil.RequireNoError(t, err)
+		httpRequest.Header.Set("User-Agent", request.userAgent)
 		response, err := http.DefaultClient.Do(httpRequest)
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, response.Body.Close())
@@ -104,4 +114,38 @@ func TestToolsAfterAWaiver(t *testing.T) {
 			s.requireSteps(t, tool, tool.name, "check")
 		}
 	})
+	checkSlowListings(t, s.cluster)
+}
+
+// checkSlowListings delays listings beyond the start of their responses. One of the two servers is not the tail, and must wait.
+func checkSlowListings(t *testing.T, cluster *clustertest.HTTPCluster) {
+	const pauseDuration = 3 * time.Second
+	for index, pausedServers := range [][]string{{"server-1", "server-2"}, {"server-0", "server-2"}} {
+		var group sync.WaitGroup
+		for _, name := range pausedServers {
+			testutil.RequireNoError(t, cluster.Signal(name, syscall.SIGSTOP))
+			group.Go(func() {
+				time.Sleep(pauseDuration)
+				if err := cluster.Signal(name, syscall.SIGCONT); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		defer group.Wait()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.FormatS3URL(index)+"/lab?list-type=2&prefix=first/v3/", nil)
+		testutil.RequireNoError(t, err)
+		request.Header.Set("User-Agent", "aiobotocore")
+		response, err := http.DefaultClient.Do(request)
+		testutil.RequireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))
+		var listing struct{ KeyCount int }
+		testutil.RequireNoError(t, xml.Unmarshal(body, &listing))
+		isFlagged := response.Header.Get("X-Has-Unidentified-Loss") != "" || bytes.Contains(body, []byte("<!-- has_unidentified_loss -->"))
+		if listing.KeyCount != 5 || !isFlagged {
+			t.Errorf("listing = %v %s, expected 5 keys and the flag", response.Header, body)
+		}
+		group.Wait()
+		cluster.WaitForRecovery(t)
+	}
 }

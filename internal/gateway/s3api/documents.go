@@ -92,10 +92,16 @@ func (x *exchange) sendSlowResult(write func() (document any, err error)) error 
 	}
 	x.EndTokenChecks()
 	if isCommitted {
+		if x.IsLossUnreported() {
+			_, _ = io.WriteString(x, lossComment) // The next write repeats its error.
+		}
 		return xml.NewEncoder(x).Encode(document)
 	}
 	return sendXML(x.Exchange, document)
 }
+
+// lossComment replaces the header of a waived loss in a response that has begun before the loss was known.
+const lossComment = "<!-- has_unidentified_loss -->"
 
 // sendWhiteSpace returns once finished is closed, and reports whether it has begun the response.
 func (x *exchange) sendWhiteSpace(finished <-chan struct{}) (hasStarted bool) {

@@ -37,7 +37,7 @@ const (
 	shortUploadIDBytes = 8
 	// markerRestKey is set for a marker with a shortened name.
 	markerRestKey = ":marker-rest"
-	// lossDigestKey is set for the metadata of a zarr array that PutObject has stored after a declared loss.
+	// lossDigestKey is set for the metadata of a zarr node that PutObject has stored after a declared loss, and before any chunk.
 	lossDigestKey = ":losses"
 	// maxChecksumBytes is the length of a composite SHA-512 in base64.
 	maxChecksumBytes = 94

@@ -207,6 +207,14 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 	if isMarker(x.Name) && source.size != 0 {
 		return client.Object{}, protocol.Errorf(protocol.InvalidArgument, "key %q ends in a slash, so it is a directory marker and must be empty", x.key)
 	}
+	var lossDigest string
+	// A copy may be of an array that has lost chunks.
+	if x.options[copySourceOption] == "" {
+		var err error
+		if lossDigest, err = h.findPrecedingLosses(x.Context, x.Name); err != nil {
+			return client.Object{}, err
+		}
+	}
 	options := []client.PutOption{
 		client.BufferBytes(windowBytes),
 		client.WithAttributes(func() client.Attributes {
@@ -214,9 +222,8 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 			if _, rest := splitLongMarker(x.Name); rest != "" {
 				attributes.Metadata[markerRestKey] = rest
 			}
-			// A copy may be of an array that has lost chunks.
-			if x.options[copySourceOption] == "" {
-				h.recordLosses(x.Name, attributes.Metadata)
+			if lossDigest != "" {
+				attributes.Metadata[lossDigestKey] = lossDigest
 			}
 			return attributes
 		}),

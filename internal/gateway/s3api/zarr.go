@@ -5,7 +5,9 @@ package s3api
 // searches for optional files need (journal/s3-lost-chunks.md).
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -24,15 +26,27 @@ const (
 	lossDigestLength = 16
 	// maxAncestorCount bounds the lookups of one request. NumPy has up to 64 dimensions, and "c" precedes them.
 	maxAncestorCount = 65
+	// maxNodeBytes bounds the read of a zarr.json. A larger one counts as consolidated metadata.
+	maxNodeBytes = 1 << 20
 )
 
 var (
 	// chunkPattern matches the end of a chunk's name in both formats: c/1/2, c.1.2, 1/2, 1.2, and c for a scalar.
 	chunkPattern = regexp.MustCompile(`/(c|[0-9]+)(\.[0-9]+)*$`)
-	// evidentChunkPattern tells a chunk from another numbered object although its metadata is lost, which an open array does not need.
-	evidentChunkPattern = regexp.MustCompile(`/c([./][0-9]+)+$|\.zarr/`)
-	// metadataNames include consolidated metadata, with which a reader needs none of the array's own.
-	metadataNames = []string{"zarr.json", ".zarray", ".zmetadata"}
+	// evidentChunkPattern matches the chunks whose names no group or array has. A plain number, as in OME-Zarr, may be either.
+	evidentChunkPattern = regexp.MustCompile(`/c([./][0-9]+)+$|/[0-9]+(\.[0-9]+)+$`)
+	nonFiniteReplacer   = strings.NewReplacer("NaN", "0", "Infinity", "0")
+)
+
+// nodeType says what the zarr metadata in one directory describes.
+type nodeType int
+
+const (
+	// nodeWithoutArrays is a directory without metadata, or a group that says nothing about its members.
+	nodeWithoutArrays nodeType = iota
+	nodeArray
+	// nodeConsolidated is a group with which a reader needs none of an array's own metadata.
+	nodeConsolidated
 )
 
 // computeLossDigest identifies the declared losses of m, which every waiver follows. It is empty if there are none, or m is nil.
@@ -55,14 +69,23 @@ func computeLossDigest(m *cluster.Map) string {
 	return computeHexSHA256(losses.String())[:lossDigestLength]
 }
 
-// recordLosses adds to the metadata of a new array which losses precede it.
-func (h *handler) recordLosses(name string, metadata map[string]string) {
-	if !slices.Contains(metadataNames, path.Base(name)) {
-		return
+// findPrecedingLosses returns the digest of the declared losses if name is the metadata of a node that has no chunk yet, and otherwise "".
+// A chunk that precedes its metadata may have survived a loss, after which a writer has created the metadata again.
+func (h *handler) findPrecedingLosses(ctx context.Context, name string) (string, error) {
+	directory, base := path.Split(name)
+	if base != "zarr.json" && base != ".zarray" {
+		return "", nil
 	}
-	if digest := computeLossDigest(h.ClusterMap()); digest != "" {
-		metadata[lossDigestKey] = digest
+	digest := computeLossDigest(h.ClusterMap())
+	if digest == "" {
+		return "", nil
 	}
+	// Format 2 stores .zattrs beside .zarray.
+	page, _, err := h.listPage(ctx, keyQuery{prefix: directory, after: directory, delimiter: "/", limit: 2})
+	if err != nil || slices.ContainsFunc(page, func(found entry) bool { return found.Name != directory+".zattrs" }) {
+		return "", err
+	}
+	return digest, nil
 }
 
 // checkAbsentChunk follows the failure to find x.Name. It fails if the caller may take a lost chunk for fill values.
@@ -72,10 +95,21 @@ func (h *handler) checkAbsentChunk(x *exchange) error {
 	if !x.HasUnidentifiedLoss() || !chunkPattern.MatchString(x.Name) || isHead && !x.mayBeS3FS() {
 		return nil
 	}
-	if mayBeLost, err := h.mayBeLostChunk(x.Context, x.Name); err != nil || !mayBeLost {
+	node, recordedDigest, err := h.findArrayMetadata(x.Context, x.Name)
+	if err != nil {
 		return err
 	}
+	if node == nodeArray && recordedDigest != "" {
+		// The local server's map may lack the latest declaration.
+		if m, err := h.Client.ClusterMap(x.Context); err != nil || computeLossDigest(m) == recordedDigest {
+			return err
+		}
+	}
 	if isHead {
+		// zarr sends the same request before it creates a node with mode "w".
+		if node == nodeWithoutArrays && !evidentChunkPattern.MatchString(x.Name) {
+			return nil
+		}
 		if page, _, err := h.listPage(x.Context, keyQuery{prefix: x.Name + "/", limit: 1}); err != nil || len(page) > 0 {
 			return err
 		}
@@ -84,32 +118,55 @@ func (h *handler) checkAbsentChunk(x *exchange) error {
 		"store the chunk again, or read what is left through chainstore:// with allow_incomplete=True", x.key)
 }
 
-// mayBeLostChunk reports whether name belongs to an array that may be older than a declared loss.
-func (h *handler) mayBeLostChunk(ctx context.Context, name string) (bool, error) {
-	metadata, err := h.findArrayMetadata(ctx, name)
-	if err != nil || metadata == nil {
-		return evidentChunkPattern.MatchString(name), err
-	}
-	recordedDigest := metadata.Metadata()[lossDigestKey]
-	if recordedDigest == "" {
-		return true, nil
-	}
-	// The local server's map may lack the latest declaration.
-	m, err := h.Client.ClusterMap(ctx)
-	return computeLossDigest(m) != recordedDigest, err
-}
-
-// findArrayMetadata returns the object with one of metadataNames in the nearest directory above name, or nil.
-func (h *handler) findArrayMetadata(ctx context.Context, name string) (*client.ObjectReader, error) {
+// findArrayMetadata returns the type and the recorded digest of the nearest metadata above name that describes an array.
+func (h *handler) findArrayMetadata(ctx context.Context, name string) (node nodeType, recordedDigest string, err error) {
 	for count := 0; count < maxAncestorCount && strings.Contains(name, "/"); count++ {
 		name = name[:strings.LastIndexByte(name, '/')]
-		for _, metadataName := range metadataNames {
+		for _, base := range []string{"zarr.json", ".zarray", ".zmetadata"} {
+			reader, err := h.Client.OpenObject(ctx, name+"/"+base)
 			// InvalidArgument means that the name is too long to exist.
-			reader, err := h.Client.OpenObject(ctx, name+"/"+metadataName)
-			if !errors.Is(err, protocol.NotFound) && !errors.Is(err, protocol.InvalidArgument) {
-				return reader, err
+			if errors.Is(err, protocol.NotFound) || errors.Is(err, protocol.InvalidArgument) {
+				continue
+			}
+			if err != nil {
+				return nodeWithoutArrays, "", err
+			}
+			if node, err := readNodeType(ctx, base, reader); err != nil || node != nodeWithoutArrays {
+				return node, reader.Metadata()[lossDigestKey], err
 			}
 		}
 	}
-	return nil, nil
+	return nodeWithoutArrays, "", nil
+}
+
+// readNodeType classifies the metadata object whose name ends in base. nodeConsolidated, which exempts no chunk, also stands for malformed metadata.
+func readNodeType(ctx context.Context, base string, reader *client.ObjectReader) (nodeType, error) {
+	if base == ".zarray" {
+		return nodeArray, nil
+	}
+	if base == ".zmetadata" || reader.Size > maxNodeBytes {
+		return nodeConsolidated, nil
+	}
+	var content bytes.Buffer
+	if err := reader.WriteRange(ctx, &content, 0, reader.Size); err != nil {
+		return nodeConsolidated, err
+	}
+	return parseNodeType(content.Bytes()), nil
+}
+
+// parseNodeType classifies the content of a zarr.json.
+func parseNodeType(content []byte) nodeType {
+	var document struct {
+		NodeType             string    `json:"node_type"`
+		ConsolidatedMetadata *struct{} `json:"consolidated_metadata"`
+	}
+	// Python writes NaN and Infinity in attributes, which JSON lacks.
+	err := json.Unmarshal([]byte(nonFiniteReplacer.Replace(string(content))), &document)
+	switch {
+	case err == nil && document.NodeType == "array":
+		return nodeArray
+	case err == nil && document.NodeType == "group" && document.ConsolidatedMetadata == nil:
+		return nodeWithoutArrays
+	}
+	return nodeConsolidated
 }

@@ -24,7 +24,38 @@ def write_chunks(name, start):
         zarr.open_array(f"s3://lab/{name}/{layout}", mode="r+")[int(start) : int(start) + 4] = 7
 
 
+def create_lost_metadata(name):
+    """These objects are lost: a whole array, and the metadata of arrays whose first chunks remain."""
+    zarr.create_array(f"s3://lab/{name}-whole/images", shape=(8,), chunks=(1,), dtype="u2")[:] = 7
+    for layout, options in LAYOUTS.items():
+        zarr.create_array(f"s3://lab/{name}-resumed/{layout}", shape=(8,), chunks=(1,), dtype="u2", **options)
+    write_chunks(name + "-resumed", 4)
+
+
+def check_lost_metadata(name):
+    """New metadata, of a group above an array or of the array itself, makes no lost chunk absent."""
+    zarr.open_group(f"s3://lab/{name}-whole", mode="a")
+    with pytest.raises(OSError, match="Conflict"):
+        fsspec.filesystem("s3").cat_file(f"lab/{name}-whole/images/c/0")
+    for layout, options in LAYOUTS.items():
+        array = zarr.create_array(f"s3://lab/{name}-resumed/{layout}", shape=(8,), chunks=(1,), dtype="u2", **options)
+        assert array[:4].tolist() == [7] * 4
+        with pytest.raises(OSError, match="Conflict"):
+            print(layout, array[:])
+
+
+def write_first_chunks(name):
+    write_chunks(name, 0)
+    write_chunks(name + "-resumed", 0)
+
+
+def write_last_chunks(name):
+    write_chunks(name, 4)
+    create_lost_metadata(name)
+
+
 def check_lost_chunks(name):
+    check_lost_metadata(name)
     for layout in LAYOUTS:
         array = zarr.open_array(f"s3://lab/{name}/{layout}", mode="r")
         assert array[:4].tolist() == [7] * 4
@@ -72,6 +103,12 @@ def check_new_arrays(name):
         url = f"s3://lab/{name}/{layout}"
         zarr.create_array(url, shape=(8, 8), chunks=(2, 2), dtype="u2", **options)[:3, :3] = 7
         assert (zarr.open_array(url, mode="r")[:] == expected).all()
+    # OME-Zarr numbers its nodes, and zarr asks for the node's own name before it creates one with these modes.
+    for zarr_format, mode in (2, "w"), (2, "w-"), (3, "w"), (3, "w-"):
+        root = f"s3://lab/{name}-{zarr_format}{mode}.zarr"
+        zarr.open_group(root + "/0", mode=mode, zarr_format=zarr_format, attributes={"scale": float("nan")})
+        zarr.open_array(root + "/0/1", mode=mode, zarr_format=zarr_format, shape=(8, 8), chunks=(2, 2), dtype="u2")[:3, :3] = 7
+        assert (zarr.open_array(root + "/0/1", mode="r")[:] == expected).all()
 
 
 globals()[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,49 @@
+package s3api
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// checkNodeTypes checks that only the members node_type and consolidated_metadata decide, whatever text the attributes have.
+func checkNodeTypes(t *testing.T, text string) {
+	quoted, err := json.Marshal(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for members, expected := range map[string]nodeType{
+		`"node_type": "array"`:                                            nodeArray,
+		`"node_type": "group"`:                                            nodeWithoutArrays,
+		`"node_type": "group", "consolidated_metadata": null`:             nodeWithoutArrays,
+		`"node_type": "group", "consolidated_metadata": {"metadata": {}}`: nodeConsolidated,
+		`"node_type": "array",`:                                           nodeConsolidated,
+		`"zarr_format": 3`:                                                nodeConsolidated,
+	} {
+		content := fmt.Sprintf(`{"attributes": {"node_type": "array", %s: [%[1]s, NaN, -Infinity]}, %s}`, quoted, members)
+		if actual := parseNodeType([]byte(content)); actual != expected {
+			t.Errorf("parseNodeType(%q) = %d, expected %d", content, actual, expected)
+		}
+	}
+}
+
+func TestAttributesDoNotChangeTheNodeType(t *testing.T) {
+	pieces := []string{"NaN", "Infinity", `"`, `\`, "}", "node_type", "\x00", "é"}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		text := ""
+		for range random.IntN(6) {
+			text += pieces[random.IntN(len(pieces))]
+		}
+		checkNodeTypes(t, text)
+	}
+}
+
+func FuzzParseNodeType(f *testing.F) {
+	f.Add(`{"node_type": "group"}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		parseNodeType([]byte(text))
+		checkNodeTypes(t, text)
+	})
+}
