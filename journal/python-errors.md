@@ -64,3 +64,30 @@ Python's CPU time in µs, in three alternating runs on 3 cores of a busy machine
 | `cat_file` of 1 byte | 504; 581; 665 | 537; 590; 662 |
 
 An open stream or reader holds four descriptors instead of three.
+
+## Callbacks during a signal handler
+
+A handler's `close` waited for a thread that waited for a lock of the interrupted code, in logging or in `on_acknowledgment`.
+
+| Option | Result |
+| --- | --- |
+| Never wait for logging or callbacks | A warning about omitted frames, or a callback that saves receipts, could follow `close`, or be lost at the exit |
+| Wait for a limited time | The same for a callback that is only slow |
+| Run them in the closing thread | Works only for reentrant locks, and not for the callback that is already blocked |
+| **Wait, unless a callback has stalled for 1 s while the main thread is in a signal handler** | Chosen. An exit hook waits for the rest |
+
+Python has no flag for a running handler. The check looks for a frame that has its caller's frame as an argument, or for a call from logging into the package.
+It misses a handler that deletes its arguments and interrupts a lock other than logging's. The cost is one more thread per command, and one per stream with a callback.
+
+## The key of a cache
+
+fsspec's caches use the object's name as the key.
+
+| Option | Result |
+| --- | --- |
+| Add the server's URL | Two `dev` clusters have the same one |
+| Compare the ETag at each read | A request for every cached read |
+| Change the mapper of file names | `filecache` looks up its metadata by name, and keeps the old file name when it saves |
+| **A subdirectory for the cluster's ID, which each filesystem asks for once** | Chosen. With a server of v0.6, the URL stands for the ID |
+
+So a process needs a server for its first cached read. One that keeps running while another cluster replaces the first at the same URL keeps the first subdirectory.

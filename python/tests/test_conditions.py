@@ -1,9 +1,11 @@
 """Every public call beside forks, threads and signals. Each case runs this file as a program, since it changes the whole process."""
 
+import atexit
 import concurrent.futures
 import contextlib
 import gc
 import itertools
+import logging
 import os
 import pathlib
 import signal
@@ -12,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import uuid
 
 import fsspec
@@ -205,6 +208,59 @@ def check_exit_in_a_signal_handler_during_close(root):
         signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
     signal.setitimer(signal.ITIMER_REAL, 0)
     assert stream.last_acknowledged_frame == 0
+
+
+def check_close_in_a_handler_that_interrupts_a_lock(root):
+    """The interrupted code holds a lock that on_acknowledgment needs. The callback still runs, at the latest at the exit."""
+
+    def save_acknowledgment(acknowledgment):
+        with lock:
+            frames.append(acknowledgment.frame)
+
+    def close_stream(*_):
+        for _ in range(3):
+            stream.write(b"frame")
+            stream.flush()
+        stream.close()
+
+    lock, frames = threading.Lock(), []
+    atexit.register(lambda: frames == [0, 1, 2] or os._exit(1))
+    stream = chainstore.Client().open_stream(root, on_acknowledgment=save_acknowledgment)
+    signal.signal(signal.SIGTERM, lambda *_: close_stream())
+    with lock:
+        signal.raise_signal(signal.SIGTERM)
+        assert stream.last_acknowledged_frame == 2
+
+
+def check_close_in_a_handler_that_interrupts_logging(root):
+    """Each command warns when its stdin ends, while the interrupted code holds the lock of the logging handler."""
+
+    class InterruptedHandler(logging.Handler):
+        def emit(self, record):
+            messages.append(record.getMessage())
+            if record.name == "root":
+                signal.raise_signal(signal.SIGTERM)
+
+    def close_targets(signal_number, frame):
+        del signal_number, frame
+        for target in targets:
+            target.close()
+
+    binary_path = chainstore._process.BINARY_PATH = pathlib.Path(tempfile.mkdtemp()) / "chainstore"
+    binary_path.write_text("""#!/bin/sh\necho '{"next_frame": 0, "window_bytes": 1}'; read -r _; printf 'warning: late\\nexit code: 0\\n' >&2""")
+    binary_path.chmod(0o700)
+    messages, targets = [], [chainstore.Client().open_stream(root), chainstore.Client().read_frames(root)]
+    atexit.register(lambda: messages == ["frame", "late", "late"] or os._exit(1))
+    logging.root.addHandler(InterruptedHandler())
+    signal.signal(signal.SIGTERM, close_targets)
+    logging.warning("frame")
+
+
+def check_close_waits_for_a_slow_callback(root):
+    frames = []
+    with chainstore.Client().open_stream(root, on_acknowledgment=lambda acknowledgment: (time.sleep(1.5), frames.append(acknowledgment.frame))) as stream:
+        stream.write(b"frame")
+    assert frames == [0]
 
 
 def check_close_at_every_line(root):

@@ -96,6 +96,68 @@ def test_every_write_is_refused(wrappers, prefix, put_objects):
     assert dict(mapper) == {"a": b"a"} and mapper.get("new") is None
 
 
+class ClusterHandler(http.server.BaseHTTPRequestHandler):
+    """Every object has the content server.content."""
+
+    def do_HEAD(self):
+        header = b"X-Cluster-Id: %s\r\n" % self.server.content if self.server.states_id else b""
+        self.wfile.write(b"HTTP/1.0 200 OK\r\n%sContent-Length: %d\r\n\r\n" % (header, len(self.server.content)))
+
+    def do_GET(self):
+        self.do_HEAD()
+        self.server.read_count += 1
+        self.wfile.write(self.server.content)
+
+
+@pytest.fixture
+def other_cluster():
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ClusterHandler) as server:
+        server.content, server.states_id, server.read_count, server.url = b"other", True, 0, f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize("states_id", [True, False])
+def test_cache_separates_clusters(protocol, states_id, other_cluster, prefix, put_objects, tmp_path, monkeypatch):
+    put_objects(prefix, {"a": b"first"})
+    other_cluster.states_id = states_id
+    for url, expected in [(os.environ["CHAINSTORE_URL"], b"first"), (other_cluster.url, b"other")] * 2:
+        monkeypatch.setenv("CHAINSTORE_URL", url)
+        for skip_instance_cache in False, True:
+            cache = fsspec.filesystem(protocol, target_protocol="chainstore", cache_storage=str(tmp_path), skip_instance_cache=skip_instance_cache)
+            assert cache.cat(prefix + "/a") == cache.cat_file(prefix + "/a") == expected
+    assert other_cluster.read_count == 1
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_cache_separates_clusters_at_one_address(protocol, other_cluster, tmp_path):
+    for other_cluster.content in b"first", b"second":
+        filesystem = ChainstoreFileSystem(server_url=other_cluster.url, skip_instance_cache=True)
+        assert fsspec.filesystem(protocol, fs=filesystem, cache_storage=str(tmp_path), skip_instance_cache=True).cat_file("lab/a") == other_cluster.content
+
+
+def test_addresses_of_a_cluster_share_a_cache_key():
+    url = os.environ["CHAINSTORE_URL"]
+    assert ChainstoreFileSystem(server_url=url).get_cache_key() == ChainstoreFileSystem(server_url=url + "/.").get_cache_key()
+
+
+@pytest.mark.parametrize("protocol", ["", "simplecache", "filecache"])
+def test_parameters_have_the_names_of_fsspec(protocol, prefix, put_objects, tmp_path):
+    put_objects(prefix, {"a": b"a"})
+    filesystem, _ = open_wrapped(protocol, prefix)
+    for name in prefix + "/a", f"{protocol or 'chainstore'}://{prefix}/a":
+        assert filesystem.exists(path=name) and filesystem.isfile(path=name) and not filesystem.isdir(path=name)
+        assert filesystem.info(path=name)["size"] == 1
+        filesystem.get(rpath=name, lpath=str(tmp_path / "copy"))
+        assert (tmp_path / "copy").read_bytes() == b"a"
+        (tmp_path / "copy").unlink()
+    assert filesystem.ls(path=prefix, detail=False) == [prefix + "/a"]
+    filesystem.get_file(rpath=prefix + "/a", lpath=str(tmp_path / "copy"))
+    assert (tmp_path / "copy").read_bytes() == b"a"
+
+
 def test_zarr_creates_nothing(prefix):
     with pytest.raises(NotImplementedError, match="mode='r'"):
         zarr.open(f"chainstore://{prefix}/images.zarr")

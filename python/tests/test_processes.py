@@ -133,3 +133,4 @@ def test_examples_of_the_manual(put_objects, tmp_path):
     put_objects("lab1/runs/run-7", {"image": b"pixels", "DONE": b""})
     assert [process.communicate()[0] for process in processes] == ["".join(f"mean {number}.0\n" for number in range(20)), "finished: lab1/runs/run-7/DONE\n", "saved up to frame 19\n"]
     assert [process.returncode for process in processes] == [0, 0, 0]
+    assert start_script(writer, cwd=tmp_path, text=True).communicate()[0] == "saved up to frame 19\n"

@@ -16,9 +16,12 @@ import (
 // serveHealth tells a load balancer whether this server can route requests, which
 // does not depend on its own chain. It needs no token, so it reveals nothing else.
 func (h *handler) serveHealth(x *exchange) error {
-	if h.ClusterMap() == nil {
+	clusterMap := h.ClusterMap()
+	if clusterMap == nil {
 		return x.sendJSON(http.StatusServiceUnavailable, protocol.Errorf(protocol.Unavailable, "the server has no cluster map yet"))
 	}
+	// A client's cache uses it to separate the objects of different clusters.
+	x.Header.Set("X-Cluster-Id", clusterMap.ClusterID)
 	return x.sendJSON(http.StatusOK, map[string]string{"status": "ok"})
 }
 

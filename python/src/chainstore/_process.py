@@ -4,6 +4,7 @@ A signal handler may call any method while another one is in progress. So no met
 and a descriptor is closed only with the last reference to its file: Python repeats an interrupted system call with the same number.
 """
 
+import functools
 import io
 import logging
 import os
@@ -14,6 +15,7 @@ import sys
 import threading
 import weakref
 
+from ._callbacks import CallbackThread
 from ._notifier import Notifier
 from .errors import ERROR_TYPES, ChainstoreError
 
@@ -83,6 +85,7 @@ class Command:
             )
             for file in child_stdin, child_stdout, child_stderr:
                 open_files[file]()
+        self._logging_thread = CallbackThread("chainstore-logging")
         self._thread = threading.Thread(target=self._watch_process, args=[stderr], name="chainstore-stderr", daemon=True)
         self._thread.start()
 
@@ -90,6 +93,7 @@ class Command:
         try:
             self._error = self._read_outcome(stderr)
         finally:
+            self._logging_thread.stop()
             open_files[stderr]()
             self._has_exited = True
             self._exit_notifier.notify_all()
@@ -101,7 +105,7 @@ class Command:
         for encoded_line in stderr:
             line = encoded_line.decode(errors="replace").rstrip()
             if line.startswith(WARNING_PREFIX):
-                logger.warning("%s", line.removeprefix(WARNING_PREFIX))
+                self._logging_thread.call(functools.partial(logger.warning, "%s", line.removeprefix(WARNING_PREFIX)))
             elif match := EXIT_CODE_PATTERN.fullmatch(line):
                 exit_code = int(match[1])
             else:
@@ -142,7 +146,7 @@ class Command:
         if self.is_inherited:
             return None
         # The garbage collector can finalize a reader in any thread.
-        if threading.get_ident() == self._thread.ident and not self._has_exited:
+        if (threading.get_ident() == self._thread.ident or self._logging_thread.is_current) and not self._has_exited:
             self.close_stdin()
             return None
         try:

@@ -2,8 +2,10 @@
 
 import asyncio
 import bisect
+import concurrent.futures
 import contextlib
 import glob
+import hashlib
 import os
 import pathlib
 import posixpath
@@ -37,6 +39,7 @@ MAX_GAP_BYTES = 16 << 10
 # It stands for the end of an object whose size is unknown.
 MAX_OBJECT_BYTES = 1 << 62
 LOSS_HEADER = "X-Has-Unidentified-Loss"
+CLUSTER_HEADER = "X-Cluster-Id"
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
@@ -44,13 +47,6 @@ Result = TypeVar("Result")
 
 class UnsupportedCacheError(BaseException):
     """Not an Exception, because the mapper of blockcache would omit the key, as if it were absent."""
-
-
-class EnvironmentValues:
-    """A class attribute with the current values of the variables that configure a filesystem."""
-
-    def __get__(self, *_: object) -> list[str | None]:
-        return [os.environ.get(name) for name in ("CHAINSTORE_URL", "CHAINSTORE_CA_FILE", "CHAINSTORE_TOKEN_FILE")]
 
 
 class ChainstoreFileSystem(HTTPFileSystem):
@@ -62,9 +58,6 @@ class ChainstoreFileSystem(HTTPFileSystem):
 
     protocol = "chainstore"
     _pid: int
-    # fsspec's instance cache would otherwise return the filesystem of an earlier CHAINSTORE_URL.
-    _environment_values = EnvironmentValues()
-    _extra_tokenize_attributes = ("_environment_values",)
 
     def __init__(
         self, *, server_url: str | None = None, ca_file: str | os.PathLike[str] | None = None, token_file: str | os.PathLike[str] | None = None,
@@ -77,6 +70,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
             raise TypeError(f"allow_incomplete is {allow_incomplete!r}, expected a bool")
         self.allow_incomplete = allow_incomplete
         self._sessions = SessionPool(self)
+        self._cache_key: str | None = None
         if token_file := token_file or os.environ.get("CHAINSTORE_TOKEN_FILE"):
             options["headers"] = {"Authorization": "Bearer " + pathlib.Path(token_file).read_text(encoding="utf-8-sig").strip()}
         if ca_file := ca_file or os.environ.get("CHAINSTORE_CA_FILE"):
@@ -98,6 +92,23 @@ class ChainstoreFileSystem(HTTPFileSystem):
     async def set_session(self) -> aiohttp.ClientSession:
         self._session = await self._sessions.get_session(lambda loop: self.get_client(loop=loop, **self.client_kwargs))
         return self._session
+
+    def get_cache_key(self) -> str:
+        """Return a file name that identifies the cluster. The first call asks the server, and blocks also in a coroutine."""
+        if self._cache_key is None:
+            # The caller's thread may be running any event loop, including fsspec's.
+            with concurrent.futures.ThreadPoolExecutor(1) as executor:
+                identity = executor.submit(asyncio.run, self._fetch_cluster_identity()).result()
+            self._cache_key = "chainstore-" + hashlib.sha256(identity.encode()).hexdigest()[:32]
+        return self._cache_key
+
+    async def _fetch_cluster_identity(self) -> str:
+        """Return the cluster's ID, or server_url for a server of v0.6 or a proxy that does not state it."""
+        with convert_connection_errors("/healthz"):
+            async with await self.get_client(**self.client_kwargs) as session, session.head(self.server_url + "/healthz", **{**self.kwargs, "raise_for_status": False}) as response:
+                if CLUSTER_HEADER not in response.headers and response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                    response.raise_for_status()
+                return str(response.headers.get(CLUSTER_HEADER, self.server_url))
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -151,11 +162,11 @@ class ChainstoreFileSystem(HTTPFileSystem):
         if has_unidentified_loss and not self.allow_incomplete:
             raise DataLostError(f"has_unidentified_loss: objects were lost together with their names, and {name!r} may be or contain one; allow_incomplete=True returns what is left")
 
-    async def _ls(self, name: str, detail: bool = True, **_: Any) -> list[dict[str, Any]] | list[str]:
+    async def _ls(self, path: str, detail: bool = True, **_: Any) -> list[dict[str, Any]] | list[str]:
         try:
-            entries = await self._list_directory(name)
+            entries = await self._list_directory(path)
         except FileNotFoundError:
-            entries = [await self._info(name)]
+            entries = [await self._info(path)]
         return entries if detail else [entry["name"] for entry in entries]
 
     # HTTPFileSystem binds ls to its own _ls, which parses the links of the HTML index.
@@ -263,15 +274,15 @@ class ChainstoreFileSystem(HTTPFileSystem):
             for entry in index["entries"]
         ]
 
-    async def _info(self, name: str, **_: Any) -> dict[str, Any]:
-        name = self._strip_protocol(name)
+    async def _info(self, path: str, **_: Any) -> dict[str, Any]:
+        path = self._strip_protocol(path)
         session = await self.set_session()
-        with convert_connection_errors(name):
-            async with session.head(self.encode_url(name), **self.kwargs) as response:
-                self._check_status(response, name)
+        with convert_connection_errors(path):
+            async with session.head(self.encode_url(path), **self.kwargs) as response:
+                self._check_status(response, path)
         if is_directory(response):
-            return describe_directory(name.rstrip("/"))
-        return {"name": name, "size": response.content_length, "type": "file"}
+            return describe_directory(path.rstrip("/"))
+        return {"name": path, "size": response.content_length, "type": "file"}
 
     async def _find_type(self, name: str) -> str | None:
         """Return None if name is absent. A name that is both an object and a directory is a file."""
@@ -280,14 +291,14 @@ class ChainstoreFileSystem(HTTPFileSystem):
         except FileNotFoundError:
             return None
 
-    async def _exists(self, name: str, **_: Any) -> bool:
-        return await self._find_type(name) is not None
+    async def _exists(self, path: str, **_: Any) -> bool:
+        return await self._find_type(path) is not None
 
-    async def _isfile(self, name: str, **_: Any) -> bool:
-        return await self._find_type(name) == "file"
+    async def _isfile(self, path: str, **_: Any) -> bool:
+        return await self._find_type(path) == "file"
 
-    async def _isdir(self, name: str) -> bool:
-        return await self._find_type(name) == "directory"
+    async def _isdir(self, path: str) -> bool:
+        return await self._find_type(path) == "directory"
 
     def open(self, *arguments: Any, **options: Any) -> Any:
         return super().open(*arguments, **{**options, "is_called_by_open": True})
@@ -310,40 +321,40 @@ class ChainstoreFileSystem(HTTPFileSystem):
         block_size = block_size or self.block_size or None
         return ChainstoreFile(self, name, block_size=block_size, cache_type=cache_type, cache_options=cache_options or self.cache_options, **options)
 
-    async def open_async(self, name: str, mode: str = "rb", **options: Any) -> "ChainstoreAsyncFile":
+    async def open_async(self, path: str, mode: str = "rb", **options: Any) -> "ChainstoreAsyncFile":
         if mode != "rb":
             refuse_write()
-        options["size"] = get_readable_size(await self._info(name))
-        return ChainstoreAsyncFile(self, name, **{**options, "cache_type": "none"})
+        options["size"] = get_readable_size(await self._info(path))
+        return ChainstoreAsyncFile(self, path, **{**options, "cache_type": "none"})
 
-    async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
-        name = self._strip_protocol(name)
+    async def _get(self, rpath: str | list[str], lpath: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
+        rpath = self._strip_protocol(rpath)
         # fsspec would copy nothing and report no error.
-        if isinstance(name, str) and not recursive and await self._isdir(name):
-            raise IsADirectoryError(name)
+        if isinstance(rpath, str) and not recursive and await self._isdir(rpath):
+            raise IsADirectoryError(rpath)
         # fsspec would choose the destinations as for a pattern.
-        if isinstance(name, str) and glob.has_magic(name) and not isinstance(local_path, list):
-            root = make_path_posix(local_path)
-            is_below_root = (trailing_sep(root) or os.path.isdir(root)) and not trailing_sep(name)
-            name = await self._expand_path(name, recursive, maxdepth)
-            local_path = other_paths(name, root, exists=is_below_root)
-            check_contained(root, local_path)
+        if isinstance(rpath, str) and glob.has_magic(rpath) and not isinstance(lpath, list):
+            root = make_path_posix(lpath)
+            is_below_root = (trailing_sep(root) or os.path.isdir(root)) and not trailing_sep(rpath)
+            rpath = await self._expand_path(rpath, recursive, maxdepth)
+            lpath = other_paths(rpath, root, exists=is_below_root)
+            check_contained(root, lpath)
         # fsspec puts the objects of a list into one directory, where equal base names would overwrite each other.
-        if not isinstance(name, str):
-            is_paired = isinstance(local_path, list)
-            sources = name if is_paired else await self._expand_path(name, recursive, maxdepth)
-            check_distinct_destinations(sources, local_path if is_paired else [posixpath.basename(source.rstrip("/")) for source in sources])
-        return await super()._get(name, local_path, recursive=recursive, maxdepth=maxdepth, **options)
+        if not isinstance(rpath, str):
+            is_paired = isinstance(lpath, list)
+            sources = rpath if is_paired else await self._expand_path(rpath, recursive, maxdepth)
+            check_distinct_destinations(sources, lpath if is_paired else [posixpath.basename(source.rstrip("/")) for source in sources])
+        return await super()._get(rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
 
-    async def _get_file(self, name: str, local_path: Any, *arguments: Any, **options: Any) -> None:
+    async def _get_file(self, rpath: str, lpath: Any, *arguments: Any, **options: Any) -> None:
         try:
-            with stage_download(local_path) as destination:
-                await super()._get_file(name, destination, *arguments, **options)
+            with stage_download(lpath) as destination:
+                await super()._get_file(rpath, destination, *arguments, **options)
         except IsADirectoryError:
-            # A recursive get passes each directory too. The error can also be about local_path.
-            if not await self._isdir(name):
+            # A recursive get passes each directory too. The error can also be about lpath.
+            if not await self._isdir(rpath):
                 raise
-            os.makedirs(local_path, exist_ok=True)
+            os.makedirs(lpath, exist_ok=True)
 
 
 patch_wrappers(ChainstoreFileSystem)

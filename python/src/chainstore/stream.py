@@ -3,14 +3,16 @@
 import atexit
 import dataclasses
 import errno
+import functools
 import io
 import json
 import threading
 from collections.abc import Callable
 from types import TracebackType
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from ._buffers import view_bytes
+from ._callbacks import CallbackThread
 from ._notifier import Notifier
 from ._pipes import splice_pages
 from ._process import Command
@@ -77,8 +79,8 @@ class Stream:
         start = json.loads(start_line)
         self.next_frame = self._first_frame = start["next_frame"]
         self.window_bytes = start["window_bytes"]
-        self._thread = threading.Thread(target=self._watch_command, name="chainstore-acknowledgments", daemon=True)
-        self._thread.start()
+        self._callback_thread = CallbackThread("chainstore-callbacks") if on_acknowledgment else None
+        threading.Thread(target=self._watch_command, name="chainstore-acknowledgments", daemon=True).start()
         atexit.register(self.close)
 
     def write(self, frame: "Buffer") -> int:
@@ -179,7 +181,7 @@ class Stream:
 
     def _check_caller(self) -> None:
         self._command.check_owner()
-        if threading.get_ident() == self._thread.ident and not self._has_ended:
+        if self._callback_thread and self._callback_thread.is_current and not self._has_ended:
             raise RuntimeError("on_acknowledgment must not call write, flush or close, which wait for it")
 
     def _wait_for_end(self) -> None:
@@ -192,6 +194,8 @@ class Stream:
         except BaseException as error:
             self._error = error
             self._command.kill()
+        if self._callback_thread:
+            self._callback_thread.stop()
         self._has_ended = True
         self._progress.notify_all()
 
@@ -204,11 +208,15 @@ class Stream:
                 continue
             selected_lines = lines.replace(b"\n", b",") if self._on_acknowledgment else lines.rpartition(b"\n")[2]
             entries = json.loads(b"[" + selected_lines + b"]")
-            if self._on_acknowledgment:
-                for entry in entries:
-                    self._on_acknowledgment(Acknowledgment(entry["frame"], tuple(Receipt(**receipt) for receipt in entry["receipts"])))
+            if self._on_acknowledgment and self._callback_thread:
+                self._callback_thread.call(functools.partial(report_acknowledgments, self._on_acknowledgment, entries))
             self.last_acknowledged_frame = entries[-1]["frame"]
             self._progress.notify_all()
+
+
+def report_acknowledgments(on_acknowledgment: Callable[[Acknowledgment], object], entries: list[dict[str, Any]]) -> None:
+    for entry in entries:
+        on_acknowledgment(Acknowledgment(entry["frame"], tuple(Receipt(**receipt) for receipt in entry["receipts"])))
 
 
 def send_bytes(pipe: io.FileIO, data: bytes | memoryview) -> None:
