@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -139,6 +141,41 @@ func holdsSalvagedRecord(m *machine, id batchID, expected receiptKey) (isHeld bo
 		})
 	}
 	return isHeld
+}
+
+// holdsIndexedPayload reports whether a segment of m has the synced, intact payload of the record expected of batch id, and an
+// intact index file of m locates it. The batch's own metadata may then be invalid.
+func (s *simulation) holdsIndexedPayload(m *machine, id batchID, expected receiptKey) bool {
+	position, hasPayload := s.records.positions[batchRecord{id, expected}]
+	if !hasPayload {
+		return false
+	}
+	var isIntact, isIndexed bool
+	for _, directory := range m.directories {
+		m.disks.VisitDurable(formatLogPath(directory, id.log), func(path string, data []byte) {
+			switch classifyFile(path) {
+			case "index":
+				isIndexed = isIndexed || isIndexOfRecord(data, id.logRange, expected)
+			case "segment":
+				_, start := parseSegmentPath(path)
+				if start <= position && position+expected.length <= start+min(uint64(len(data)), m.ledger.syncedLengths[path]) {
+					isIntact = isIntact || checksum.Compute(data[position-start:][:expected.length]) == expected.checksum
+				}
+			}
+		})
+	}
+	return isIntact && isIndexed
+}
+
+// isIndexOfRecord reports whether data is an intact index file that covers logRange and has the name and the checksum of expected.
+func isIndexOfRecord(data []byte, logRange rangeset.Range, expected receiptKey) bool {
+	const fromOffset, toOffset, headerBytes, checksumBytes = 24, 32, 48, 8
+	end := len(data) - checksumBytes
+	if end < headerBytes || checksum.Compute(data[:end]) != checksum.Sum(binary.LittleEndian.Uint64(data[end:])) {
+		return false
+	}
+	return binary.LittleEndian.Uint64(data[fromOffset:]) <= logRange.Start && logRange.End <= binary.LittleEndian.Uint64(data[toOffset:]) &&
+		bytes.Contains(data, []byte(expected.name)) && bytes.Contains(data, binary.LittleEndian.AppendUint64(nil, uint64(expected.checksum)))
 }
 
 // collectRanges returns the log ranges of batches by epoch.

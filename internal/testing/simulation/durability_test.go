@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
@@ -37,6 +38,14 @@ func (s *simulation) addMachineWithFile(t *testing.T, log cluster.EpochID, name 
 			t.Fatal(err)
 		}
 	}
+	m.addFile(t, s, log, name, data)
+	return m
+}
+
+// addFile writes and syncs a file in the directory of log.
+func (m *machine) addFile(t *testing.T, s *simulation, log cluster.EpochID, name string, data []byte) {
+	t.Helper()
+	logPath := formatLogPath(m.directories[0], log)
 	disks := &observedDisks{FileSystem: m.disks, simulation: s, machine: m}
 	file, err := disks.Open(logPath+"/"+name, filesystem.Create)
 	if err != nil {
@@ -45,7 +54,6 @@ func (s *simulation) addMachineWithFile(t *testing.T, log cluster.EpochID, name 
 	if err := errors.Join(file.WriteBuffers([][]byte{data}, 0), file.Sync(), file.Close(), disks.SyncDirectory(logPath)); err != nil {
 		t.Fatal(err)
 	}
-	return m
 }
 
 func TestCheckCopiesCountsOnlyIntactRecordsOfASalvagedBatch(t *testing.T) {
@@ -92,6 +100,45 @@ func TestCheckCopiesCountsOnlyIntactRecordsOfASalvagedBatch(t *testing.T) {
 			err = s.checkCopies(dataRequest{epoch: 1, comparison: &protocol.CompareRequest{}}, protocol.Receipt{File: r.Name, Length: r.Length, Copies: 3})
 			if actual := err == nil; actual != testCase.expected {
 				t.Errorf("checkCopies of a comparison = %v, expected success = %t", err, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestCheckCopiesCountsARecordWithoutMetadataOnlyWithItsIndex(t *testing.T) {
+	payload := []byte("payload")
+	sum, blockChecksums := record.ComputeChecksums(payload)
+	r := record.Record{Kind: record.KindWrite, Name: "prefix/file", Length: uint64(len(payload)), Checksum: sum}
+	b, storage := batch.Build(batch.Header{Log: cluster.EpochID{Number: 1}}, []batch.Item{{Record: r, BlockChecksums: blockChecksums, Payload: payload}})
+	defer storage.Release()
+	builder := index.NewBuilder(b.Log, 0)
+	emptyIndex := builder.Encode()
+	builder.Add(b)
+	intactIndex, corruptIndex := builder.Encode(), builder.Encode()
+	corruptIndex[0] ^= 1
+	for name, testCase := range map[string]struct {
+		index                     []byte
+		isPayloadIntact, expected bool
+	}{
+		"intact index":    {intactIndex, true, true},
+		"corrupt payload": {intactIndex, false, false},
+		"corrupt index":   {corruptIndex, true, false},
+		"other index":     {emptyIndex, true, false},
+		"no index":        {nil, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &simulation{Scheduler: scheduler.New(0), records: newRecordIndex()}
+			s.registry = &registryStore{projections: map[cluster.EpochID]*cluster.Projection{b.Log: {}}}
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			corrupt := slices.Clone(b.Bytes)
+			corrupt[batch.HeaderBytes] ^= 1
+			if !testCase.isPayloadIntact {
+				corrupt[b.Entries[0].Location.Position] ^= 1
+			}
+			s.addMachineWithSegment(t, b.Log, corrupt).addFile(t, s, b.Log, "extent.idx", testCase.index)
+			err := s.checkCopies(dataRequest{epoch: 1}, protocol.Receipt{File: r.Name, Length: r.Length, Checksum: r.Checksum, Copies: 2})
+			if actual := err == nil; actual != testCase.expected {
+				t.Errorf("checkCopies = %v, expected success = %t", err, testCase.expected)
 			}
 		})
 	}

@@ -23,6 +23,10 @@ type recordIndex struct {
 	byIdentity map[recordIdentity][]loggedRecord
 	// byReceipt holds the batches of the records that a receipt can describe.
 	byReceipt map[receiptKey][]batchID
+	// positions holds the log offset of each record's payload.
+	positions map[batchRecord]uint64
+	// objects holds the records of each object name.
+	objects map[string][]loggedRecord
 	// byComparison holds the keys of the records with a payload, by that key without its checksum, which a comparison omits.
 	byComparison map[receiptKey][]receiptKey
 	// arrivals holds the time at which a request first reached a server in an epoch.
@@ -40,6 +44,7 @@ func newRecordIndex() recordIndex {
 		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[receiptKey][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
 		pinnedRequests: map[record.RequestID]bool{}, byComparison: map[receiptKey][]receiptKey{}, receiptCounts: map[record.Digest]uint64{},
+		positions: map[batchRecord]uint64{}, objects: map[string][]loggedRecord{},
 	}
 }
 
@@ -53,6 +58,12 @@ type receiptKey struct {
 
 func newReceiptKey(r *record.Record) receiptKey {
 	return receiptKey{r.Name, r.Offset, r.Length, r.Checksum}
+}
+
+// batchRecord identifies a record within one batch.
+type batchRecord struct {
+	batch batchID
+	key   receiptKey
 }
 
 // recordIdentity is equal for the records of one key on one chain, or else of one request.
@@ -99,7 +110,13 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	for _, entry := range b.Entries {
 		receipt := newReceiptKey(&entry.Record)
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
+		if entry.Kind == record.KindObject {
+			object := loggedRecord{entry.Record, id}
+			object.Attributes = slices.Clone(object.Attributes)
+			s.records.objects[entry.Name] = append(s.records.objects[entry.Name], object)
+		}
 		if entry.Kind.HasPayload() {
+			s.records.positions[batchRecord{id, receipt}] = entry.Location.Position
 			compared := receiptKey{name: entry.Name, offset: entry.Offset, length: entry.Length}
 			s.records.byComparison[compared] = append(s.records.byComparison[compared], receipt)
 		}

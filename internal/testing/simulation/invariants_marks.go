@@ -205,6 +205,12 @@ func (s *simulation) checkMarkedExtension(next, sealed *cluster.Projection, seal
 			remaining = remaining.Union(collectRanges(scanLog(m, log))[log.Number])
 		}
 	}
+	// Every byte of a batch that awaits a merge is intact on some member, so the servers must restore it.
+	for _, id := range s.injection.unmergedBatches[sealed.Chain] {
+		if id.log == log {
+			remaining = remaining.Add(id.logRange)
+		}
+	}
 	lost := held.Gaps(added)
 	if unexplained := lost.Subtract(destroyed); len(unexplained) > 0 {
 		return nil, fmt.Errorf("R11: the seal of log %v includes %v, which no member has and no fault destroyed", log, unexplained)

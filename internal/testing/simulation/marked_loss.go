@@ -14,6 +14,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -25,6 +26,8 @@ const awaitsOperator = math.MaxInt64
 type markedLoss struct {
 	// ranges are indexed by epoch.
 	ranges map[uint64]rangeset.Set
+	// restoredBatches has the history's time by which every server had a batch again that was in ranges.
+	restoredBatches map[batchID]int64
 	// startTime is the history's time of the first seal. Keyed and pinned appends must succeed by proofDeadline, or awaitsOperator.
 	startTime, proofDeadline int64
 	// declarationTimes has the history's time of the operator's step that declared each range lost.
@@ -35,7 +38,9 @@ func (s *simulation) recordMarkedLoss(sealed *cluster.Projection, lost rangeset.
 	s.counters["mark: unacknowledged batch lost"]++
 	s.tracef("chain %d has lost %v of epoch %d, which had no receipt", sealed.Chain, lost, sealed.Epoch)
 	if s.markedLosses[sealed.Chain] == nil {
-		s.markedLosses[sealed.Chain] = &markedLoss{ranges: map[uint64]rangeset.Set{}, declarationTimes: map[cluster.UnidentifiedLoss]int64{}, startTime: s.control.Now().UnixNano()}
+		s.markedLosses[sealed.Chain] = &markedLoss{
+			ranges: map[uint64]rangeset.Set{}, restoredBatches: map[batchID]int64{}, declarationTimes: map[cluster.UnidentifiedLoss]int64{}, startTime: s.control.Now().UnixNano(),
+		}
 	}
 	for _, r := range lost {
 		s.monitor.destroyedBatches = append(s.monitor.destroyedBatches, batchID{sealed.ID(), r})
@@ -59,6 +64,11 @@ func (s *simulation) declareMarkedLosses() (err error) {
 		if loss.proofDeadline != awaitsOperator || s.registry.haltedChains[chainID] {
 			continue
 		}
+		s.removeRestoredBatches(chainID)
+		if loss.countBytes() == 0 {
+			loss.proofDeadline = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
+			continue
+		}
 		stepStart := s.control.Now().UnixNano()
 		stepErr := s.waiveLostRanges(s.clients[0].client, chainID)
 		for _, declared := range s.registry.clusterMap.Chains[chainID].LostRanges {
@@ -78,6 +88,20 @@ func (s *simulation) declareMarkedLosses() (err error) {
 	return err
 }
 
+// removeRestoredBatches ends the loss of each undeclared batch that is intact on every server of the chain.
+// A power loss can bring back a file whose deletion was not synced.
+func (s *simulation) removeRestoredBatches(chainID uint32) {
+	loss, servers := s.markedLosses[chainID], s.registry.clusterMap.Chains[chainID].Servers
+	for id := range s.records.batches {
+		isMissing := func(server cluster.Server) bool { return !holdsBatch(s.findMachine(server.Name), id) }
+		if s.registry.projections[id.log].Chain == chainID && s.isMarkedLoss(id) && !s.isDeclaredLost(id) && !slices.ContainsFunc(servers, isMissing) {
+			s.counters["mark: lost batch restored"]++
+			loss.restoredBatches[id] = s.control.Now().UnixNano()
+			loss.ranges[id.log.Number] = loss.ranges[id.log.Number].Subtract(rangeset.Set{}.Add(id.logRange))
+		}
+	}
+}
+
 // hasUndeclaredLossSince reports whether a listing that began at the history's startTime may have needed a declaration.
 func (s *simulation) hasUndeclaredLossSince(startTime int64) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.markedLosses)), func(loss *markedLoss) bool { return startTime <= loss.proofDeadline })
@@ -95,16 +119,42 @@ func (l *markedLoss) countBytes() (lostBytes uint64) {
 
 // needsLostRecord reports whether o concerns a record of a lost batch, which the servers list if its metadata is left.
 func (s *simulation) needsLostRecord(o *history.Operation) bool {
+	isLost := func(id batchID) bool { return s.wasLostAt(id, o.Start) }
+	if s.needsLostKey(o) {
+		return true
+	}
 	for receipt, batches := range s.records.byReceipt {
 		isOverlapping := o.Kind != history.KindRead && o.Kind != history.KindWrite || receipt.offset < o.Offset+o.Length && o.Offset < receipt.offset+receipt.length
 		isRetry := o.Kind == history.KindAppend && receipt.checksum == o.Checksum
 		prefix, _ := record.SplitFileName(receipt.name)
 		isCat := o.Kind == history.KindCat && prefix == o.Name
-		if (receipt.name == o.Name && isOverlapping || isRetry || isCat) && slices.ContainsFunc(batches, s.isMarkedLoss) {
+		if (receipt.name == o.Name && isOverlapping || isRetry || isCat) && slices.ContainsFunc(batches, isLost) {
 			return true
 		}
 	}
 	return false
+}
+
+// needsLostKey reports whether a lost record has the key of o, with any bytes, and no append of that key had a receipt before o.
+func (s *simulation) needsLostKey(o *history.Operation) bool {
+	if o.Key == "" {
+		return false
+	}
+	for chainID := range s.markedLosses {
+		records := s.records.byIdentity[recordIdentity{chain: chainID, key: record.ComputeKey(o.Name, o.Key)}]
+		if slices.ContainsFunc(records, func(r loggedRecord) bool { return s.wasLostAt(r.batch, o.Start) }) {
+			return !slices.ContainsFunc(s.operations, func(other history.Operation) bool {
+				return other.Name == o.Name && other.Key == o.Key && other.Error == "" && other.End < o.Start
+			})
+		}
+	}
+	return false
+}
+
+// wasLostAt reports whether id is a marked loss, or was one that had not been restored by the history's time start.
+func (s *simulation) wasLostAt(id batchID, start int64) bool {
+	loss := s.markedLosses[s.registry.projections[id.log].Chain]
+	return s.isMarkedLoss(id) || loss != nil && start < loss.restoredBatches[id]
 }
 
 func (s *simulation) isMarkedLoss(id batchID) bool {
@@ -144,6 +194,9 @@ func (s *simulation) translateMarkedLosses(operations []history.Operation) []his
 		if o.Error == "" && o.HasUnidentifiedLoss && len(s.markedLosses) > 0 {
 			o.WaivedRanges = s.listDeclaredRecords(o.End)
 		}
+		if o.Kind == history.KindListObjects {
+			s.describeLostObjects(o)
+		}
 		file, err := record.ParseFileName(o.Name)
 		for chainID, loss := range s.markedLosses {
 			switch {
@@ -162,6 +215,21 @@ func (s *simulation) translateMarkedLosses(operations []history.Operation) []his
 		}
 	}
 	return operations
+}
+
+// describeLostObjects completes each entry of the listing o that has only a name, if a record of that object is lost.
+// The name stays taken, so the history checker must find the put of that record, and no other value.
+func (s *simulation) describeLostObjects(o *history.Operation) {
+	for index, entry := range o.Entries {
+		records := s.records.objects[entry.Name]
+		lostIndex := slices.IndexFunc(records, func(r loggedRecord) bool { return s.wasLostAt(r.batch, o.Start) })
+		if entry != (history.Descriptor{Name: entry.Name}) || lostIndex < 0 {
+			continue
+		}
+		summary, _ := manifest.DecodeSummary(records[lostIndex].Attributes) // The servers have validated it.
+		o.Entries = slices.Clone(o.Entries)
+		o.Entries[index] = history.Descriptor{Name: entry.Name, Length: summary.Size, Checksum: summary.Checksum}
+	}
 }
 
 // listDeclaredRecords returns, by file, the records of the batches that were declared lost before the history's time end.
