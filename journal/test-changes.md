@@ -225,3 +225,44 @@ that retry used to stall in the creation of its file, and touches no slot of the
 
 `TestFailedAdmissionsToAOneMemberEpochBackOff` expected that no epoch follows the admission. That held only if the errors ended at a certain phase of the rereads: with that moment varied, v0.6 fails 46 of 60 runs.
 A server that is admitted before it has reread its disk must be heard in another epoch (R12). The test now allows one epoch for that and one for the end of its repair, and no other. Its time limit is unchanged.
+
+## Errors of the simulation's checker
+
+A model that wrote none of these tests diagnosed the seeds. Each passes on its commit with only the checker changed. The first four have unit tests of the cases that must still fail.
+
+| Seeds | The checker's error | Now |
+| --- | --- | --- |
+| 9290022589, 9290043525 at 0e7f4830 | A salvaged record counted as a copy only with its batch's metadata | It also counts if its payload is synced and intact, and an intact index file on that server has it |
+| 9290041546 at 0e7f4830 | A name whose record is lost is listed without a description, which counted as a value that nobody put | Only for such a record, the entry gets the record's own value. A put of that value must exist |
+| 9290045610 at 0e7f4830 | A lost key could get `data_lost` only with the same bytes | With any bytes, unless that key has a receipt |
+| 9290027118 at 0e7f4830 | A power loss brought a deleted segment back, so the declaration was rightly refused | The loss ends once every server has the batch intact. It then excuses no later operation and no gap in a replica |
+| 9400000125 at 33d01117 | A seal was committed 2 ms after a different bit was flipped in each copy. The batch counted as lost, and the servers merged it | **Stricter:** such a batch is no loss, and must be restored |
+| 9411000132 of `TestSeedsWithALostMarkedBatch` at db165972 | R19 forbade a name on its new owner, although its only record was lost and waived | That is allowed, as it was on the same chain |
+| 9411000005, 9411000042 of `TestRestoreSeeds` at db165972 | A corrupted upload of a pack without a record was the only copy. Restores now use such packs, so a read is `unavailable` until the declaration (R26) | Accepted before the waiver, with that message, for a receipt that no wait covered and no intact object has, if its chain has such an object. After the waiver the check is unchanged |
+
+Counting the files that a power loss can bring back was rejected: without that power loss the batch is lost, and the operator must declare it.
+
+## Weakened checks that were examined after 0e7f4830
+
+The same model examined each check that had been weakened, for a fix that allows its return.
+
+| Check | Verdict |
+| --- | --- |
+| Simulation, P5 from the operator's action; the pinned probe of [ci-31](bugs/ci-31.md) and two similar tests | Stays. A proof of absence still waits for a provisional seal ([reply-1](bugs/reply-1.md)), and the tests keep a member down that may have more |
+| Simulation, a lost marked batch | [Narrowed](mark-owners.md): a loss that only departed members marked now fails, as does one that a merge can undo. The rest stays, because damage can still destroy the only copy |
+| Simulation, restores: `written` for a lost range, a gap's length as a watermark, the repeated waiver | Stay. An upload of the old site can still arrive late, and then ends the waiver. The first two excuse no wrong answer |
+| Simulation: the end of a pack, the segment whose directory sync failed, flagged listings | Stay. The archiver and waivers are unchanged, and no rule promises more |
+| Simulation: `copies` in a damaged pack, cached reads of a hung device, no rollback with lost data | Stay. They are limits of the model, not excuses for a bug |
+| The history checker's flagged `Cat` and `ListChunks` | Stays. The simulation fails on a flag without a loss, and the independent check uses the default |
+| The slow member behind two batches, the lookup in a partial range, the held read, the idle connection, the second tree of `sync`, the intact registry node | Stay. Each follows a design that has not changed |
+| `TestArchiveDiskIsReplaced` | Never weakened. The command now retakes its snapshot during an epoch change |
+| Four clusters at once in the race stage | Not restored here. It needs a measurement on an idle machine |
+| The race detector's allowances, tests that skip without root or a kernel feature, the stages outside the gate, the adapted scripts, flaky tests with inferred causes | No fix bears on them. They were not run again |
+
+These had become weaker after 0e7f4830, and are restored:
+
+| Test | What had happened |
+| --- | --- |
+| `TestR5MemberThatCannotWriteMarksAcknowledgesNothing` | Its syncs failed only from the start of an epoch. The case within an epoch is back |
+| `TestProblemsComeFirstInLargeCluster` | It expected 0 healthy chains without a quorum, so nothing checked the count. It also expects 231 with one |
+| Restore seeds, streams | A reported omission excused missing frames in the read without `AllowIncomplete` too |

@@ -191,10 +191,15 @@ func TestR5MarkMovesToANewFileAfterAnError(t *testing.T) {
 
 func TestR5MemberThatCannotWriteMarksAcknowledgesNothing(t *testing.T) {
 	t.Parallel()
-	for _, operation := range []memoryfilesystem.Operation{memoryfilesystem.OperationCreate, memoryfilesystem.OperationSync} {
+	for _, testCase := range []struct {
+		operation   memoryfilesystem.Operation
+		startsEpoch bool
+	}{{memoryfilesystem.OperationCreate, true}, {memoryfilesystem.OperationSync, true}, {memoryfilesystem.OperationSync, false}} {
 		runPerRole(t, runScriptWithMarks, func(s *script, member *machine) {
-			member.failMarks(operation, -1)
-			s.reorderMembers(s.machines...) // A member creates its files when an epoch starts.
+			member.failMarks(testCase.operation, -1)
+			if testCase.startsEpoch {
+				s.reorderMembers(s.machines...) // A member creates its files when an epoch starts.
+			}
 			s.sendWrite(s.newAppend("first")).expectError(protocol.WrongEpoch)
 			s.waitForMembers(s.listOthers(member)...)
 			expectEqual(s, "copies", s.appendBlob("second").Copies, 2)

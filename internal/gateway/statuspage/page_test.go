@@ -104,13 +104,17 @@ func TestRestartedServerAddsNoRate(t *testing.T) {
 
 func TestProblemsComeFirstInLargeCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		actual := renderOverview(t, New(&fakeSource{chainCount: 333, modify: func(status *client.Status) {
+		degradeChains := func(status *client.Status) {
 			for id := 100; id < 200; id++ {
 				removeTail(&status.Chains[id])
 			}
 			status.Chains[7].Members[2].MissingBytes = new(uint64(5e9))
 			status.Chains[7].RepairSeconds = new(600.0)
 			status.Chains[332].ProvisionalSeals = []client.ProvisionalSeal{{Epoch: 4, PendingMembers: []string{"s"}, Commands: []string{"chainstore admin x"}}}
+		}
+		expectInOrder(t, renderOverview(t, New(&fakeSource{chainCount: 333, modify: degradeChains})), ">231<small> of 333")
+		actual := renderOverview(t, New(&fakeSource{chainCount: 333, modify: func(status *client.Status) {
+			degradeChains(status)
 			status.Registry = append(status.Registry, client.RegistryNode{Name: "registry-1", Role: "unreachable"})
 		}}))
 		expectInOrder(t, actual,

@@ -147,7 +147,7 @@ func (s *simulation) checkPublishedHandovers(m *cluster.Map) error {
 }
 
 // checkOwnedRecord fails the run if an object or a key's redirect is logged by a chain that does
-// not own its slot, or although an earlier owner has a visible one.
+// not own its slot, or although an earlier owner has a visible one. The waiver of a lost one frees its name.
 func (s *simulation) checkOwnedRecord(logRecord *record.Record, id batchID) error {
 	identity, slot := ownedIdentity{name: logRecord.Name}, cluster.ComputeSlot([]byte(logRecord.Name))
 	_, isForward := s.records.forwardedKeys[logRecord.Key]
@@ -170,7 +170,8 @@ func (s *simulation) checkOwnedRecord(logRecord *record.Record, id batchID) erro
 	}
 	for _, other := range s.slots.owned[identity] {
 		otherChain := s.registry.projections[other.log].Chain
-		if otherChain != chain && id.log.Number == s.registry.findLatestProjection(chain).Epoch && s.wasVisible(other) {
+		isWaived := s.isMarkedLoss(other) && s.isDeclaredLost(other)
+		if otherChain != chain && !isWaived && id.log.Number == s.registry.findLatestProjection(chain).Epoch && s.wasVisible(other) {
 			return fmt.Errorf("R19: chain %d stores %+v, although chain %d has such a record in %v", chain, logRecord, otherChain, other)
 		}
 	}

@@ -58,6 +58,18 @@ func (s *simulation) listRestorableBatches() map[cluster.EpochID]rangeset.Set {
 	return batches
 }
 
+// hasCorruptedObject reports whether the store has batches of the chain of receipt only in a chunk or pack with injected damage.
+// A server may have to search that for any record which it has not located.
+func (s *simulation) hasCorruptedObject(restorable map[cluster.EpochID]rangeset.Set, receipt history.Descriptor) bool {
+	file, _ := record.ParseFileName(receipt.Name) // A server has issued it.
+	for _, object := range s.mirror.store.objects {
+		if object.isPresent && !object.isIntact && object.key.Chain == file.Chain && len(object.batches.Subtract(restorable[object.key.Log])) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // isRestorable reports whether batches have one with receipt, below a seal of the restored history.
 func (s *simulation) isRestorable(batches map[cluster.EpochID]rangeset.Set, receipt history.Descriptor) bool {
 	file, _ := record.ParseFileName(receipt.Name) // A server has issued it.
@@ -72,12 +84,20 @@ func (s *simulation) isRestorable(batches map[cluster.EpochID]rangeset.Set, rece
 func (s *simulation) checkRestoredReceipts(store *client.Client, phase restorePhase) error {
 	isEarly := phase == phaseCopying
 	ctx, batches := context.Background(), s.listRestorableBatches()
+	var hasAwaitedDeclaration bool
 	for index, o := range s.operations {
 		isReceipt := o.Error == "" && (o.Kind == history.KindAppend || o.Kind == history.KindWrite)
 		if !isReceipt || phase != phaseWaived && s.Random.IntN(len(s.operations)) > sampledOperationCount {
 			continue
 		}
 		receipt := o.Result
+		// The seals can grow during a read, so this is evaluated again afterwards.
+		isRequired := func() bool { return index < s.mirror.waitedOperationCount || s.isRestorable(batches, receipt) }
+		mayAwaitDeclaration := phase == phaseUnwaived && !isRequired() && s.hasCorruptedObject(batches, receipt)
+		// Each such read takes the client's whole timeout, so the sample has one.
+		if mayAwaitDeclaration && hasAwaitedDeclaration {
+			continue
+		}
 		data, err := store.Read(ctx, receipt.Name, int64(receipt.Offset), int64(receipt.Length))
 		// An upload that was in flight during the restore may add to a log.
 		for attempt := 0; attempt < 3 && !isEarly && err != nil && strings.Contains(err.Error(), "run 'chainstore mirror restore"); attempt++ {
@@ -98,9 +118,12 @@ func (s *simulation) checkRestoredReceipts(store *client.Client, phase restorePh
 			s.counters["restore: receipt read"]++
 		case isEarly && errors.Is(err, client.ErrUnavailable):
 			s.counters["restore: receipt unavailable during the copy"]++
+		case mayAwaitDeclaration && isDamagedInMirror(err):
+			hasAwaitedDeclaration = true
+			s.counters["restore: damaged copy awaits the declaration"]++
 		case !errors.Is(err, client.ErrDataLost):
 			return fmt.Errorf("R27: the receipt %+v reads as %d other bytes, or fails with %w", receipt, len(data), err)
-		case index < s.mirror.waitedOperationCount || s.isRestorable(batches, receipt):
+		case isRequired():
 			return fmt.Errorf("R26: the receipt %+v is in the mirror, but: %w", receipt, err)
 		case isEarly:
 		default:
@@ -111,6 +134,11 @@ func (s *simulation) checkRestoredReceipts(store *client.Client, phase restorePh
 		}
 	}
 	return nil
+}
+
+// isDamagedInMirror reports whether err asks for the declaration after which the servers salvage the mirror's damaged copy (R26).
+func isDamagedInMirror(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "only the mirror has a damaged copy")
 }
 
 // checkWriteToLostRange accepts `written` only if a late upload has brought the receipt's own bytes back since its read.
@@ -166,9 +194,13 @@ func (s *simulation) checkRestoredObjects(store *client.Client) error {
 }
 
 func (s *simulation) checkRestoredStreams(store *client.Client) error {
-	readFrames := func(i *instrument, options ...client.CatOption) (*frameChecker, error) {
+	readFrames := func(i *instrument, allowsIncomplete bool) (*frameChecker, error) {
 		checker := &frameChecker{}
-		for blob, err := range store.Cat(context.Background(), i.prefix, append(options, checker.allowOmissions())...) {
+		var options []client.CatOption
+		if allowsIncomplete {
+			options = []client.CatOption{client.AllowIncomplete(), checker.allowOmissions()}
+		}
+		for blob, err := range store.Cat(context.Background(), i.prefix, options...) {
 			if err == nil {
 				err = checker.checkFrame(i, blob)
 			}
@@ -181,10 +213,10 @@ func (s *simulation) checkRestoredStreams(store *client.Client) error {
 	for index, i := range s.streams.instruments {
 		// A chain that was destroyed before its first epoch has lost nothing.
 		hasGap := slices.ContainsFunc(s.registry.clusterMap.Chains, func(chain cluster.Chain) bool { return chain.Gap != nil })
-		if _, err := readFrames(i); hasGap && !errors.Is(err, client.ErrDataLost) {
+		if _, err := readFrames(i, false); hasGap && !errors.Is(err, client.ErrDataLost) {
 			return fmt.Errorf("R27: a read of the stream %s across the gap ends with %w, expected data_lost", i.prefix, err)
 		}
-		checker, err := readFrames(i, client.AllowIncomplete())
+		checker, err := readFrames(i, true)
 		if err != nil && !errors.Is(err, client.ErrDataLost) {
 			return fmt.Errorf("read what is left of the stream %s: %w", i.prefix, err)
 		}
