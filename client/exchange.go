@@ -395,6 +395,14 @@ func (e *exchange) run() error {
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, e.describeFailure())
 		}
+		if e.err != nil && !e.isInFlight() {
+			if timeout, isSet := protocol.ExtractRetryTimeout(o.ctx); isSet {
+				if now.Sub(o.startTime) >= timeout {
+					return e.describeFailure()
+				}
+				wakeTime = earlierTime(wakeTime, o.startTime.Add(timeout))
+			}
+		}
 		if e.shouldReroute(now) {
 			return errRerouted
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
@@ -38,7 +39,7 @@ func (f *clientFlags) withPlainCopier(messages io.Writer, run func(*transfer.Cop
 	return withConfiguredClient(config, func(store *client.Client) error {
 		return run(&transfer.Copier{
 			Client:    store,
-			Scopes:    claims.ListScopes(),
+			Principal: access.Principal{Role: claims.Role, Scopes: claims.ListScopes()},
 			OnFailure: func(err error) { fmt.Fprintln(messages, formatError(err)) },
 			OnWarning: func(err error) { fmt.Fprintln(messages, "warning:", err) },
 		})

@@ -3,17 +3,21 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func testCompareSeesChangeDuringWait(s *shell) {
@@ -112,4 +116,30 @@ func TestNameCheckStaysInTheScope(t *testing.T) {
 		}
 		return isLogged
 	})
+}
+
+// The names exceed the count that gets a query each, so a listing must find the directories.
+func TestManyNamesBesideDirectories(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, startCluster(t, 2))
+	for index := range 20 {
+		s.writeFiles(map[string]string{fmt.Sprintf("first/%d/a", index): "", fmt.Sprint("second/", index): "", fmt.Sprintf("second/%d.txt", index): ""})
+	}
+	s.run("put", "-r", "first", "many")
+	s.startCommand("put", "-r", "second", "many").requireExit("written", "20 of 40 files failed", "is a directory")
+}
+
+func TestRetryTimeoutEndsTheWaitForAStoppedChain(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, startCluster(t, 1))
+	store := s.connect()
+	_, err := store.HasObjectsBelow(t.Context(), "lab")
+	testutil.RequireNoError(t, err)
+	s.cluster.Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	_, err = store.HasObjectsBelow(protocol.WithRetryTimeout(ctx, time.Millisecond), "lab")
+	if !transfer.IsOutage(err) || errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		t.Errorf("error = %v, expected an outage before the deadline", err)
+	}
 }

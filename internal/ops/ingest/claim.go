@@ -69,7 +69,7 @@ func (s *syncer) findListsOrVacancy(ctx context.Context) (storedLists, error) {
 // checkVacant fails if NAME has objects, or lies in the NAME of another run that the token covers.
 func (s *syncer) checkVacant(ctx context.Context) error {
 	for parent := path.Dir(s.Name); parent != "."; parent = path.Dir(parent) {
-		if !s.Copier.CoversName(parent) {
+		if !s.Copier.Principal.CoversName(parent) {
 			break
 		}
 		_, err := s.Copier.Client.StatObject(ctx, parent+"/"+runlist.FormatName(0))
@@ -93,6 +93,31 @@ func (s *syncer) checkVacant(ctx context.Context) error {
 
 // planClaim returns the index under which list is stored or may be stored. It stores nothing.
 func (s *syncer) planClaim(ctx context.Context, list *listing) (index int, lists storedLists, err error) {
+	index, lists, err = s.selectListIndex(ctx, list)
+	// The names of a stored list were checked before it was stored.
+	if err == nil && index == lists.count {
+		err = s.checkConflicts(ctx, list.files)
+	}
+	return index, lists, err
+}
+
+// checkConflicts applies transfer.Copier.CheckName to files.
+func (s *syncer) checkConflicts(ctx context.Context, files []listedFile) error {
+	group, ctx := transfer.NewGroup(ctx)
+	for _, file := range files {
+		isStarted := group.Go(0, func() {
+			if err := s.Copier.CheckName(ctx, s.tree, s.formatName(file.Path)); err != nil {
+				group.Stop(annotateFileError(file.Path, err))
+			}
+		})
+		if !isStarted {
+			break
+		}
+	}
+	return group.Wait()
+}
+
+func (s *syncer) selectListIndex(ctx context.Context, list *listing) (index int, lists storedLists, err error) {
 	switch lists, err = s.findListsOrVacancy(ctx); {
 	case err != nil:
 		return 0, lists, err

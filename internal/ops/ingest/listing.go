@@ -121,9 +121,6 @@ func (s *syncer) computeDigest(ctx context.Context, entry transfer.Entry) (clien
 	if err := s.Copier.Client.CheckNewName(ctx, name); err != nil {
 		return client.SHA256{}, err
 	}
-	if err := s.Copier.CheckName(ctx, s.tree, name); err != nil {
-		return client.SHA256{}, err
-	}
 	if digest, isKnown := s.claimed.findDigest(entry); isKnown {
 		return digest, nil
 	}

@@ -88,8 +88,12 @@ func (c *Copier) PutEntry(ctx context.Context, tree Tree, entry Entry, name stri
 		options = append(options, client.ExpectSHA256(entry.Digest))
 		entry.Digest = client.SHA256{}
 	}
+	var checker *nameChecker
+	if entry.checksName {
+		checker = tree.names
+	}
 	err = tree.readEntry(entry, func(content *stableReader) (err error) {
-		result, err = c.putContent(ctx, content, name, options...)
+		result, err = c.putContent(ctx, content, name, checker, options...)
 		return err
 	})
 	if options != nil && errors.Is(err, client.ErrChecksumMismatch) {

@@ -74,11 +74,8 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 			put := func(ctx context.Context) (result Result, err error) {
 				err = entry.Err
 				if err == nil {
-					err = c.CheckName(ctx, tree, name+"/"+entry.Path)
-				}
-				if err == nil {
 					// The version at the time of reading counts, not the listed one.
-					entry.acceptsAnyVersion = true
+					entry.acceptsAnyVersion, entry.checksName = true, true
 					result, err = c.PutEntry(ctx, tree, entry, name+"/"+entry.Path)
 				}
 				return result, annotateError("put", filepath.Join(directory, filepath.FromSlash(entry.Path)), err)
@@ -96,19 +93,19 @@ func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string)
 		return Result{}, err
 	}
 	defer content.Close()
-	return c.putContent(ctx, content, name)
+	return c.putContent(ctx, content, name, nil)
 }
 
-// putContent resumes the upload of content, and keeps its checkpoint unless the name is bound.
-func (c *Copier) putContent(ctx context.Context, content *stableReader, name string, options ...client.PutOption) (Result, error) {
+// putContent resumes the upload of content, and keeps its checkpoint unless the name is bound. checker may be nil.
+func (c *Copier) putContent(ctx context.Context, content *stableReader, name string, checker *nameChecker, options ...client.PutOption) (Result, error) {
 	if c.StateDirectory == "" || content.sizeBytes <= int64(manifest.DefaultLayout.InlineBytes) {
-		return c.putOrCompare(ctx, content, name, options...)
+		return c.putOrCompare(ctx, content, name, checker, options...)
 	}
 	checkpoint, err := c.openCheckpoint(ctx, name, content.sizeBytes)
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := c.putOrCompare(ctx, content, name, append(options, client.WithCheckpoint(checkpoint))...)
+	result, err := c.putOrCompare(ctx, content, name, checker, append(options, client.WithCheckpoint(checkpoint))...)
 	if err == nil || errors.Is(err, client.ErrWritten) {
 		checkpoint.remove()
 	} else if warning := checkpoint.close(); warning != nil {
@@ -117,8 +114,13 @@ func (c *Copier) putContent(ctx context.Context, content *stableReader, name str
 	return result, err
 }
 
-func (c *Copier) putOrCompare(ctx context.Context, content *stableReader, name string, options ...client.PutOption) (Result, error) {
+func (c *Copier) putOrCompare(ctx context.Context, content *stableReader, name string, checker *nameChecker, options ...client.PutOption) (Result, error) {
 	stored, err := c.Client.StatObject(ctx, name)
+	if checker != nil && errors.Is(err, client.ErrNotFound) {
+		if err := checker.checkNewName(ctx, c, name, true); err != nil {
+			return Result{}, err
+		}
+	}
 	// An upload can restore a lost manifest.
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) {
 		return c.PutStream(ctx, content, name, append(options, client.WithModificationTime(content.version.ModificationTime()))...)

@@ -25,8 +25,9 @@ type Progress interface {
 // Copier runs transfers. Only Client is required.
 type Copier struct {
 	Client *client.Client
-	// Scopes are those of the client's token. None means every name.
-	Scopes []string
+	// Principal has the claims of the client's token, and is zero without one. Servers log each request
+	// that exceeds them as a refusal, so an optional one is not sent.
+	Principal access.Principal
 	// Overwrite lets a download replace a local file that has other bytes.
 	Overwrite bool
 	// AssumesClosed lets an upload read a file whose writers are hidden. Otherwise that fails with ErrSourceOpen.
@@ -43,11 +44,6 @@ type Copier struct {
 	Bandwidth      *BandwidthLimit
 
 	checkpointWarning, timeWarning sync.Once
-}
-
-// CoversName reports whether name is in the token's scopes. Servers log a request for any other name as a refusal.
-func (c *Copier) CoversName(name string) bool {
-	return access.Principal{Scopes: c.Scopes}.CoversName(name)
 }
 
 func (c *Copier) warnOnce(once *sync.Once, warning error) {

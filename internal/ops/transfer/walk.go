@@ -71,7 +71,9 @@ type Entry struct {
 
 	// acceptsAnyVersion makes the version at the time of reading count.
 	acceptsAnyVersion bool
-	assumesClosed     bool
+	// checksName makes PutEntry apply CheckName, which then needs no lookup of its own.
+	checksName    bool
+	assumesClosed bool
 }
 
 // splitPath is filepath.Dir and filepath.Base without their cleaning, which would remove
