@@ -5,6 +5,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -22,6 +23,7 @@ func TestPowerLossOfTheClient(t *testing.T) {
 	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
 		"staged file": testStagedFileSurvives, "marker": testMarkedRunSurvives, "download": testDownloadSurvives,
 		"marker during an upload": testMarkerDuringUpload, "nested mount": testNestedMountSurvives, "many runs in an outage": testRunsSurviveAnOutage,
+		"without a marker": testUnsettledFileSurvives, "late file": testLateFileSurvives,
 	})
 }
 
@@ -132,6 +134,24 @@ func testRunsSurviveAnOutage(s *shell) {
 	service := s.startCommand("sync", "disk", "outage", "--runs", "--marker", "done*", "--watch", "--endpoints", silent.Addr().String())
 	defer service.kill()
 	s.expectFinishedRunBecomesDurable()
+}
+
+func testUnsettledFileSurvives(s *shell) {
+	s.mountDisk()
+	service := s.startCommand("sync", "disk", "unsettled", "--watch", "--settle", "1h")
+	defer service.kill()
+	s.expectFinishedRunBecomesDurable()
+}
+
+// The callback blocks the scheduler, so no recheck of the stored run can find the late files.
+func testLateFileSurvives(s *shell) {
+	s.mountDisk()
+	s.writeFiles(map[string]string{"disk/run/done": ""})
+	config := ingest.RunsConfig{Pattern: "run", ParallelCount: 1}
+	config.SyncConfig = ingest.SyncConfig{Marker: "done", Config: s.newIngestConfig("late", func(ingest.FileResult) {})}
+	config.Directory = s.resolvePath("disk")
+	config.OnRunResult = func(ingest.RunResult) { s.expectFinishedRunBecomesDurable() }
+	checkContains(s, fmt.Sprint(ingest.SyncRuns(s.Context(), config)), "has appeared or changed")
 }
 
 // expectFinishedRunBecomesDurable writes a file and a marker to disk/run.

@@ -52,6 +52,22 @@ func testSyncSeesChangeAfterLastUpload(s *shell) {
 	checkContains(s, fmt.Sprint(ingest.SyncRuns(s.Context(), config)), `"first" has appeared or changed`)
 }
 
+func TestSyncSeesMappedWriteAfterLastUpload(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, startCluster(t, 1))
+	for lastPath, marker := range map[string]string{"a": "", "done": "done"} {
+		s.useMemoryDirectory()
+		s.writeFiles(map[string]string{"run/a": "1", "run/" + lastPath: "1"})
+		config := ingest.SyncConfig{Marker: marker, Config: s.newIngestConfig(lastPath, func(result ingest.FileResult) {
+			if result.Path == lastPath {
+				s.incrementMappedByte()
+			}
+		})}
+		_, err := ingest.Sync(s.Context(), config)
+		checkContains(s, fmt.Sprint(err), "modified through a memory mapping")
+	}
+}
+
 func testNameIsObjectOrDirectory(s *shell) {
 	s.writeFiles(map[string]string{"run/sub/a": "1", "run/done": "", "notes": "2", "other/sub": "3", "other/done": ""})
 	s.run("put", "-r", "run", "both/run")

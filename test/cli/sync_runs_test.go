@@ -5,6 +5,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -21,6 +22,9 @@ func TestSyncRuns(t *testing.T) {
 		"late file and reused path":       testLateFileAndReusedPath,
 		"renamed, moved and deleted runs": testRenamedRuns,
 		"kills lose nothing":              testKillsLoseNoRun,
+		"deleted after it is stored":      testDeletedStoredRun,
+		"mapped write":                    testMappedWriteInStoredRun,
+		"descriptor limit":                testRunsShareDescriptorLimit,
 		"bad flags":                       testBadRunsFlags,
 	})
 }
@@ -200,4 +204,46 @@ func testBadRunsFlags(s *shell) {
 	s.newCommand("sync", "root", "flags", "--runs", "--assume-complete").requireFailure("invalid argument", "--runs needs --marker")
 	s.newCommand("sync", "root", "flags", "--marker", "done", "--run-pattern", "*").requireFailure("invalid argument", "need --runs")
 	checkEqual(s, "paths", s.listPaths("flags"), "")
+}
+
+func testDeletedStoredRun(s *shell) {
+	s.writeFiles(map[string]string{"root/run/a": "1", "root/run/b": "2", "root/run/done": ""})
+	s.writeFiles(map[string]string{"older/done": "other"})
+	s.writeFiles(map[string]string{"root/reused/a": "1", "root/reused/done": ""})
+	s.newRunsSync("deleted").requireSuccess()
+	service := s.startRunsService("deleted")
+	service.waitForLog(`equal: run "run"`, `equal: run "reused"`)
+	testutil.RequireNoError(s, os.Remove(s.resolvePath("root/run/done")))
+	service.waitForLog("its local files are being deleted")
+	testutil.RequireNoError(s, os.RemoveAll(s.resolvePath("root/run")))
+	// Another directory is no deletion, although it has fewer and older files.
+	s.renameFile("root/reused", "moved")
+	s.renameFile("older", "root/reused")
+	service.waitForLog("choose another NAME")
+	service.kill()
+	checkEqual(s, "lines about the deleted run", strings.Count(service.readLog(), `run "run"`), 2)
+}
+
+func testMappedWriteInStoredRun(s *shell) {
+	s.useMemoryDirectory()
+	s.writeFiles(map[string]string{"run/a": "1", "run/done": ""})
+	newPass := func() *command {
+		return s.startCommand("sync", ".", "mapped", "--runs", "--marker", "done", "--settle", "0s")
+	}
+	newPass().requireExit("")
+	repeat := newPass()
+	repeat.requireExit("")
+	checkContains(s, repeat.stdout.String(), `equal: run "run"`)
+	s.incrementMappedByte()
+	newPass().requireExit("written", `"a" has other bytes`)
+}
+
+func testRunsShareDescriptorLimit(s *shell) {
+	for index := range 8 * 200 {
+		s.writeFiles(map[string]string{fmt.Sprintf("root/%d/done-%d", index%8, index%8): "", fmt.Sprintf("root/%d/%d", index%8, index): ""})
+	}
+	pass := s.newRunsSync("descriptors", "--parallel-runs", "8")
+	pass.Path, pass.Err = exec.LookPath("sh")
+	pass.Args = append([]string{"sh", "-c", `ulimit -n 256 && exec "$@"`, "sh"}, pass.Args...)
+	pass.requireSuccess()
 }

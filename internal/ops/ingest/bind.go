@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -27,13 +28,15 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 			}
 		}
 		if files != nil {
+			var contents fingerprintSet
 			err := s.storeRun(ctx, files)
 			if err != nil {
 				err = fmt.Errorf("the marker is not stored: %w", err)
-			} else if err = s.checkStored(files); err != nil {
+			} else if contents, err = s.checkStored(ctx, files); err != nil {
 				err = fmt.Errorf("the marker is stored, but %w", err)
 			} else {
 				_ = os.Remove(s.index.file.Name()) // A state file that stays is harmless.
+				maps.Copy(files, contents)
 				s.summary.storedFiles = files.computeDigest()
 				return nil
 			}
@@ -130,7 +133,7 @@ func (s *syncer) newEntry(file listedFile) transfer.Entry {
 }
 
 func (s *syncer) bindFiles(ctx context.Context, files iter.Seq[listedFile]) error {
-	group, ctx := transfer.NewGroup(ctx)
+	group, ctx := s.Copier.NewGroup(ctx)
 	for file := range files {
 		if !group.Go(file.version.SizeBytes, func() { s.bindFile(ctx, group, s.newEntry(file)) }) {
 			break

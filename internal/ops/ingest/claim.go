@@ -103,7 +103,7 @@ func (s *syncer) planClaim(ctx context.Context, list *listing) (index int, lists
 
 // checkConflicts applies transfer.Copier.CheckName to files.
 func (s *syncer) checkConflicts(ctx context.Context, files []listedFile) error {
-	group, ctx := transfer.NewGroup(ctx)
+	group, ctx := s.Copier.NewGroup(ctx)
 	for _, file := range files {
 		isStarted := group.Go(0, func() {
 			if err := s.Copier.CheckName(ctx, s.tree, s.formatName(file.Path)); err != nil {
@@ -242,7 +242,7 @@ func (s *syncer) readSavedList(ctx context.Context, digest client.SHA256, decode
 
 // checkNames fails with protocol.Written if the name of one of files holds other bytes or, unless allowsMissing, does not exist.
 func (s *syncer) checkNames(ctx context.Context, files []listedFile, allowsMissing bool) error {
-	group, ctx := transfer.NewGroup(ctx)
+	group, ctx := s.Copier.NewGroup(ctx)
 	for _, file := range files {
 		isStarted := group.Go(0, func() {
 			name := s.formatName(file.Path)

@@ -25,7 +25,7 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 	}
 	compared := fingerprintSet{}
 	digests := &digestRecord{digests: map[fingerprint]client.SHA256{}}
-	group, groupContext := transfer.NewGroup(ctx)
+	group, groupContext := r.Copier.NewGroup(ctx)
 	var excludedCount int64
 	for entry := range transfer.ListAhead(r.walk(".", nil, func(string) { excludedCount++ })) {
 		compared.add(entry)
@@ -158,7 +158,7 @@ func (r *run) visitUnchanged(expected fingerprintSet, visit func(transfer.Entry)
 // checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
 // No task may be running.
 func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet, findDigest digestFinder) error {
-	group, ctx := transfer.NewGroup(ctx)
+	group, ctx := r.Copier.NewGroup(ctx)
 	err := r.visitUnchanged(expected, func(entry transfer.Entry) bool {
 		return entry.Err == nil && group.Go(0, func() { r.confirmFile(ctx, group, entry, findDigest) })
 	})

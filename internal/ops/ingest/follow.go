@@ -71,7 +71,7 @@ type settledFile struct {
 // follow handles files as they settle. While watching, it returns when the marker's gate opens.
 // Otherwise it gives each file its settle time once.
 func (s *syncer) follow(ctx context.Context) error {
-	group, ctx := transfer.NewGroup(ctx)
+	group, ctx := s.Copier.NewGroup(ctx)
 	f := &follower{syncer: s, ctx: ctx, group: group, uploadQueue: make(chan *settledFile, maxQueuedCount)}
 	var dispatcher sync.WaitGroup
 	dispatcher.Go(f.startUploads)
@@ -287,6 +287,7 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 	}
 	if err == nil && f.gate == nil && !f.config.IsWatching {
 		f.mutex.Lock()
+		f.bound.add(entry)
 		f.bound.add(transfer.Entry{Path: entry.Path, Version: entry.Version})
 		f.mutex.Unlock()
 	}

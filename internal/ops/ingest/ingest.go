@@ -8,6 +8,7 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"strings"
@@ -74,7 +75,7 @@ type Summary struct {
 	// ExcludedCount counts the files and whole directories that Compare has ignored.
 	ExcludedCount int64 `json:"excluded,omitzero"`
 
-	// storedFiles is the digest of the versions that a Sync with a marker has stored, or zero.
+	// storedFiles is the digest of the tree that a Sync with a marker has stored, as scanTree returns it, or zero.
 	storedFiles fingerprint
 }
 
@@ -142,6 +143,22 @@ func (r *run) walk(path string, onDirectory, onExcluded func(path string)) iter.
 			if !isSelected {
 				notify(onExcluded, entry.Path)
 			} else if !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// walkContents returns, each with its digest or an error, the selected files whose versions do not show every write.
+func (r *run) walkContents(ctx context.Context) iter.Seq[transfer.Entry] {
+	return func(yield func(transfer.Entry) bool) {
+		hidesWrites := false
+		for entry := range r.walk(".", func(directory string) { hidesWrites = r.tree.HidesMappedWrites(directory) }, nil) {
+			if !hidesWrites || entry.Err != nil {
+				continue
+			}
+			entry.Digest, entry.Err = r.tree.CheckClosed(ctx, entry)
+			if (entry.Err != nil || !entry.Digest.IsZero()) && !yield(entry) {
 				return
 			}
 		}

@@ -83,7 +83,7 @@ func pipeOutput(write func(io.Writer) error, read func(io.Reader) error) error {
 func (s *syncer) listRun(ctx context.Context, onUnstorable func(transfer.Entry, error)) (*listing, error) {
 	list := &listing{}
 	var mutex sync.Mutex
-	group, ctx := transfer.NewGroup(ctx)
+	group, ctx := s.Copier.NewGroup(ctx)
 	for entry := range s.walk(".", nil, nil) {
 		isStarted := group.Go(min(entry.Version.SizeBytes, maxHashWeightBytes), func() {
 			switch digest, err := s.computeDigest(ctx, entry); {

@@ -145,19 +145,14 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 	return files
 }
 
-// listContents returns, with their digests, the files whose versions do not show every write.
-// It omits a file that it cannot read, which surveyTree or the pass that binds the names reports.
+// listContents omits a file that it cannot read, which surveyTree or the pass that binds the names reports.
 func (g *markerGate) listContents(ctx context.Context) fingerprintSet {
 	if g.config.SettleTime == 0 {
 		return nil
 	}
 	contents := fingerprintSet{}
-	hidesWrites := false
-	for entry := range g.walk(".", func(directory string) { hidesWrites = g.tree.HidesMappedWrites(directory) }, nil) {
-		if !hidesWrites || entry.Err != nil {
-			continue
-		}
-		if entry.Digest, entry.Err = g.tree.CheckClosed(ctx, entry); entry.Err == nil {
+	for entry := range g.walkContents(ctx) {
+		if entry.Err == nil {
 			contents.add(entry)
 		}
 	}
@@ -166,18 +161,8 @@ func (g *markerGate) listContents(ctx context.Context) fingerprintSet {
 
 // flush is needed because a marker may become durable long before the data of the files that it declares complete.
 func (g *markerGate) flush() {
-	g.tree.Flush(g.isBelowExcludedDirectory)
+	g.flushTree()
 	g.flushTime = time.Now()
-}
-
-// isBelowExcludedDirectory is also true if entryPath itself is an excluded directory.
-func (g *markerGate) isBelowExcludedDirectory(entryPath string) bool {
-	return entryPath != "." && (g.Filter.excludesDirectory(entryPath) || g.isBelowExcludedDirectory(path.Dir(entryPath)))
-}
-
-// startFlushing flushes the tree while a marker exists, also while uploads or an outage delay check.
-func (g *markerGate) startFlushing(ctx context.Context) (stop func()) {
-	return startFlushTask(ctx, func() { g.tree.Flush(g.isBelowExcludedDirectory) }, g.findMarker)
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
@@ -214,7 +199,7 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, err 
 		}
 	}
 	files = fingerprintSet{}
-	group, _ := transfer.NewGroup(ctx)
+	group, _ := g.Copier.NewGroup(ctx)
 	probe := func(batch []transfer.Entry) bool {
 		return group.Go(0, func() {
 			for _, entry := range batch {

@@ -21,7 +21,7 @@ func (s *syncer) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	group, groupContext := transfer.NewGroup(ctx)
+	group, groupContext := s.Copier.NewGroup(ctx)
 	for entry := range transfer.ListAhead(s.walk(".", nil, nil)) {
 		isStarted := group.Go(entry.Version.SizeBytes, func() {
 			result, err := s.compareFile(groupContext, entry, s.compareWithOptionalCount)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -47,32 +48,64 @@ func (s *runScheduler) reportFile(run *trackedRun, result FileResult) {
 	s.OnResult(result)
 }
 
-// lacksMarker is false for a run that cannot be opened, so that a pass reports the error.
-func (s *runScheduler) lacksMarker(run *trackedRun) (isMissing bool) {
-	_ = withSyncer(s.newRunConfig(run), func(tree *syncer) error {
-		isMissing = !tree.gate.hasMarker()
-		return nil
+// lacksMarker is false for a run that cannot be opened, so that a pass reports the error. It fails only with errUnresponsive.
+func (s *runScheduler) lacksMarker(run *trackedRun) (bool, error) {
+	config := s.newRunConfig(run)
+	return callWithTimeout(&s.finder.calls, run.path, func() (isMissing bool, _ error) {
+		_ = withSyncer(config, func(tree *syncer) error {
+			isMissing = !tree.gate.hasMarker()
+			return nil
+		})
+		return isMissing, nil
 	})
-	return isMissing
 }
 
-// computeTreeDigest returns the digest of the versions of the selected files, and the path of a marker among them.
-func computeTreeDigest(ctx context.Context, config SyncConfig) (digest fingerprint, markerPath string, err error) {
+// treeScan describes the selected files of a run.
+type treeScan struct {
+	// digest covers their versions, and the contents that a version does not determine.
+	digest     fingerprint
+	markerPath string
+	fileCount  int
+	// rootInfo is nil if the directory has vanished.
+	rootInfo fs.FileInfo
+	// lastChangeUnixNanos is the latest change time of a file, or the maximum if one is unreadable.
+	lastChangeUnixNanos int64
+}
+
+func scanTree(ctx context.Context, config SyncConfig) (scan treeScan, err error) {
 	err = withSyncer(config, func(s *syncer) error {
+		scan.rootInfo = s.tree.RootInfo()
 		files := fingerprintSet{}
+		for entry := range s.walkContents(ctx) {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			files.add(entry)
+		}
 		for entry := range s.walk(".", nil, nil) {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
 			files.add(entry)
+			scan.fileCount++
+			scan.lastChangeUnixNanos = max(scan.lastChangeUnixNanos, entry.Version.ChangeUnixNanos)
+			if entry.Err != nil && !errors.Is(entry.Err, fs.ErrNotExist) {
+				scan.lastChangeUnixNanos = math.MaxInt64
+			}
 			if s.gate.isMarkerFile(entry) {
-				markerPath = entry.Path
+				scan.markerPath = entry.Path
 			}
 		}
-		digest = files.computeDigest()
+		scan.digest = files.computeDigest()
 		return nil
 	})
-	return digest, markerPath, err
+	return scan, err
+}
+
+// hasOnlyLostFiles reports whether the tree of a stored run differs from the previous one as it does during its deletion.
+func (run *trackedRun) hasOnlyLostFiles(scan treeScan) bool {
+	isSameDirectory := scan.rootInfo == nil || os.SameFile(scan.rootInfo, run.scan.rootInfo)
+	return run.isStored && isSameDirectory && scan.digest != run.files && scan.fileCount < run.scan.fileCount && scan.lastChangeUnixNanos <= run.scan.lastChangeUnixNanos
 }
 
 // storeRun sets the outcome of attempt. It reads no file of a tree for which the previous result is final.
@@ -81,15 +114,21 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	config := s.newRunConfig(run)
 	config.IsWatching = attempt.isWatching
 	start := time.Now()
-	files, markerPath, err := computeTreeDigest(ctx, config)
+	scan, err := scanTree(ctx, config)
 	attempt.scanDuration = time.Since(start)
-	if files != run.files {
-		s.storedRuns.Delete(run.path)
+	files, markerPath := scan.digest, scan.markerPath
+	if s.IsWatching && (err == nil || errors.Is(err, fs.ErrNotExist)) && run.hasOnlyLostFiles(scan) {
+		if !run.isShrinking {
+			config.OnNotice("it is stored, and its local files are being deleted")
+		}
+		run.files, run.scan, run.isShrinking, attempt.isUnchanged = files, scan, true, true
+		return
 	}
 	losses, lossErr := s.losses.fetchDigest(ctx, s.Copier.Client, lossRefreshInterval, fetchLossDigest)
 	damage, _ := s.damage.fetchDigest(ctx, s.Copier.Client, damageRefreshInterval, fetchDamageDigest) // It does not fail.
 	// An outage does not revoke the previous result.
 	if attempt.isUnchanged = err == nil && files == run.files && (lossErr != nil || losses+damage == run.losses); attempt.isUnchanged {
+		run.scan = scan
 		return
 	}
 	result := RunResult{Path: run.path, Name: config.Name}
@@ -97,7 +136,7 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, markerPath, files, losses, damage != "")
 	}
 	run.losses = losses + damage
-	run.files = fingerprint{}
+	run.files, run.scan, run.isStored, run.isShrinking = fingerprint{}, scan, err == nil, false
 	switch {
 	case err == nil:
 		run.files = result.storedFiles
@@ -158,9 +197,9 @@ func (s *runScheduler) checkRunsStored(ctx context.Context) error {
 	}
 	for _, directory := range found {
 		run := cmp.Or(s.runs[directory.path], &trackedRun{path: directory.path})
-		if files, _, err := computeTreeDigest(ctx, s.newRunConfig(run)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if scan, err := scanTree(ctx, s.newRunConfig(run)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
-		} else if err == nil && files != run.files {
+		} else if err == nil && scan.digest != run.files {
 			return protocol.Errorf(protocol.Unwritten, "run %q has appeared or changed during the pass", run.path)
 		}
 	}

@@ -38,6 +38,7 @@ type runFinder struct {
 	notices map[string]bool
 	// listError is the first failure of the last scan to list a directory below the root.
 	listError error
+	calls     blockedCalls
 }
 
 func newRunFinder(config RunsConfig, isTemporary func(transfer.Entry) bool) (*runFinder, error) {
@@ -68,7 +69,7 @@ func (f *runFinder) findRuns() ([]runDirectory, error) {
 		var children []runDirectory
 		for _, parent := range matches {
 			found, err := f.listMatches(parent.path, segment)
-			if err != nil && parent.path == "." && len(found) == 0 {
+			if err != nil && parent.path == "." && len(found) == 0 && !errors.Is(err, errUnresponsive) {
 				return nil, fmt.Errorf("find the runs: %w", err)
 			}
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -85,7 +86,13 @@ func (f *runFinder) findRuns() ([]runDirectory, error) {
 
 // listMatches returns the directories in parent that match segment. A wildcard matches no hidden, temporary or system directory.
 func (f *runFinder) listMatches(parent, segment string) (matches []runDirectory, err error) {
-	entries, err := os.ReadDir(filepath.Join(f.root, filepath.FromSlash(parent)))
+	readDirectory := func() ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(f.root, filepath.FromSlash(parent))) }
+	var entries []fs.DirEntry
+	if parent == "." {
+		entries, err = readDirectory()
+	} else {
+		entries, err = callWithTimeout(&f.calls, parent, readDirectory)
+	}
 	for _, entry := range entries {
 		name, entryPath := entry.Name(), path.Join(parent, entry.Name())
 		isMatch, _ := path.Match(segment, name) // The pattern is valid.
@@ -100,7 +107,9 @@ func (f *runFinder) listMatches(parent, segment string) (matches []runDirectory,
 			f.noticeOnce(fmt.Sprintf("ignored: %q, which has a hidden or temporary name", entryPath))
 		default:
 			// On Windows the first os.SameFile reads the file's ID by its path, so it must precede a rename.
-			info, statError := os.Lstat(filepath.Join(f.root, filepath.FromSlash(entryPath)))
+			info, statError := callWithTimeout(&f.calls, entryPath, func() (fs.FileInfo, error) {
+				return os.Lstat(filepath.Join(f.root, filepath.FromSlash(entryPath)))
+			})
 			if statError == nil && os.SameFile(info, info) {
 				matches = append(matches, runDirectory{entryPath, info})
 			} else if !errors.Is(statError, fs.ErrNotExist) {

@@ -46,7 +46,7 @@ type RunResult struct {
 	Err error `json:"-"`
 }
 
-// trackedRun is a run directory. While attempt is set, only its task uses files, losses and problems.
+// trackedRun is a run directory. While attempt is set, only its task uses files and the fields after it.
 type trackedRun struct {
 	path string
 	info fs.FileInfo
@@ -64,6 +64,9 @@ type trackedRun struct {
 	// files is the digest of the tree for which result is final, or zero. losses has the cluster's digests from before that result.
 	files  fingerprint
 	losses string
+	// scan is the tree at the last attempt. isStored means that result is a success, and isShrinking that files have been deleted since.
+	scan                  treeScan
+	isStored, isShrinking bool
 	// problems has the last reported error of each file.
 	problems map[string]string
 }
@@ -82,16 +85,18 @@ type runAttempt struct {
 	scanDuration           time.Duration
 }
 
-// runScheduler is the state of one SyncRuns. Only the task of that call uses runs and nextRank.
+// runScheduler is the state of one SyncRuns. Only the task of that call uses runs, attempts, queue and nextRank.
 type runScheduler struct {
 	RunsConfig
-	finder         *runFinder
-	runs           map[string]*trackedRun
+	finder   *runFinder
+	runs     map[string]*trackedRun
+	attempts map[*runAttempt]bool
+	// queue has the runs that were due at the last scan, and have got no pass since.
+	queue          []*trackedRun
 	nextRank       int
+	stopped        chan struct{}
 	finished       chan *runAttempt
 	losses, damage digestCache
-	// storedRuns has, by path, the fs.FileInfo of each run whose result is final for the tree that was last seen.
-	storedRuns sync.Map
 	// reportMutex serializes OnResult and OnRunResult.
 	reportMutex sync.Mutex
 }
@@ -100,9 +105,15 @@ type runScheduler struct {
 // Without IsWatching it makes one attempt for each, and fails if a run has failed or must wait. With IsWatching
 // it also stores new runs and late files, and returns only if ctx ends or the cluster refuses the token.
 func SyncRuns(ctx context.Context, config RunsConfig) error {
-	s := &runScheduler{RunsConfig: config, runs: map[string]*trackedRun{}, finished: make(chan *runAttempt)}
+	s := &runScheduler{
+		RunsConfig: config, runs: map[string]*trackedRun{}, attempts: map[*runAttempt]bool{}, finished: make(chan *runAttempt), stopped: make(chan struct{}),
+	}
 	if err := s.checkConfig(); err != nil {
 		return err
+	}
+	// Watchers have slots of their own.
+	if s.Copier.ShareCount = s.ParallelCount; s.IsWatching {
+		s.Copier.ShareCount *= 2
 	}
 	if !s.IsDryRun {
 		stopFlushing := s.startFlushing(ctx)
@@ -121,6 +132,7 @@ func SyncRuns(ctx context.Context, config RunsConfig) error {
 				s.finder.noticeOnce(fmt.Sprintf("waiting: %v", err))
 			}
 			s.startWatchers(ctx)
+			s.queuePasses()
 			nextScanTime = time.Now().Add(max(minScanInterval, min(scanPauseFactor*time.Since(start), maxStallPause)))
 		}
 		var scanTimer <-chan time.Time
@@ -189,9 +201,9 @@ func (s *runScheduler) scanRoot() error {
 			continue
 		}
 		// A renamed run continues under its new name only.
-		for _, previous := range s.runs {
-			if previous.attempt != nil && os.SameFile(previous.info, directory.info) {
-				previous.cancelAttempt()
+		for attempt := range s.attempts {
+			if os.SameFile(attempt.run.info, directory.info) {
+				attempt.run.cancelAttempt()
 			}
 		}
 		if run == nil {
@@ -204,11 +216,10 @@ func (s *runScheduler) scanRoot() error {
 	}
 	for _, run := range s.runs {
 		// A Sync follows a directory that was moved out of the root, and ends if that is deleted.
-		if run.isPresent = isPresent[run.path]; run.isPresent || run.attempt != nil {
+		if run.isPresent = isPresent[run.path]; run.isPresent || run.attempt != nil || s.finder.calls.covers(run.path) {
 			continue
 		}
 		delete(s.runs, run.path)
-		s.storedRuns.Delete(run.path)
 		if run.result.Status == "" || run.result.Status == StatusWaiting {
 			s.OnNotice(fmt.Sprintf("run %q was renamed, moved or deleted before it was stored", run.path))
 		}
@@ -236,7 +247,15 @@ func (s *runScheduler) startWatchers(ctx context.Context) {
 	watcherCount := 0
 	for _, run := range slices.SortedFunc(maps.Values(s.runs), func(a, b *trackedRun) int { return b.rank - a.rank }) {
 		isWatched := run.attempt != nil && run.attempt.isWatching
-		if run.isAwaitingMarker = run.isDue() && run.files == (fingerprint{}) && s.lacksMarker(run); !isWatched && !run.isAwaitingMarker {
+		run.isAwaitingMarker = false
+		if run.isDue() && run.files == (fingerprint{}) {
+			var err error
+			if run.isAwaitingMarker, err = s.lacksMarker(run); err != nil {
+				run.isPresent = false
+				s.finder.noticeOnce(fmt.Sprintf("waiting: run %v", err))
+			}
+		}
+		if !isWatched && !run.isAwaitingMarker || s.finder.calls.covers(run.path) {
 			continue
 		}
 		if watcherCount++; watcherCount > s.ParallelCount {
@@ -247,21 +266,28 @@ func (s *runScheduler) startWatchers(ctx context.Context) {
 	}
 }
 
-// startPasses starts a single pass for each run that is due, the longest waiting first, and returns the number of running passes.
-// Such a pass ends if its run must wait, so a file that stays open does not keep a slot.
-func (s *runScheduler) startPasses(ctx context.Context) (passCount int) {
-	var due []*trackedRun
+// queuePasses finds the runs that are due, the longest waiting first.
+func (s *runScheduler) queuePasses() {
+	s.queue = nil
 	for _, run := range s.runs {
-		if run.attempt != nil && !run.attempt.isWatching {
-			passCount++
-		} else if run.isDue() && !run.isAwaitingMarker && (s.IsWatching || run.result.Status == "") {
-			due = append(due, run)
+		if run.isDue() && !run.isAwaitingMarker {
+			s.queue = append(s.queue, run)
 		}
 	}
-	slices.SortFunc(due, func(a, b *trackedRun) int { return cmp.Or(a.dueTime.Compare(b.dueTime), a.rank-b.rank) })
-	for _, run := range due[:min(len(due), s.ParallelCount-passCount)] {
-		s.startAttempt(ctx, run, false)
-		passCount++
+	slices.SortFunc(s.queue, func(a, b *trackedRun) int { return cmp.Or(a.dueTime.Compare(b.dueTime), a.rank-b.rank) })
+}
+
+// startPasses starts a single pass for each queued run that finds a slot, and returns the number of occupied slots.
+// Such a pass ends if its run must wait, so a file that stays open does not keep a slot. Nor does a hung mount.
+func (s *runScheduler) startPasses(ctx context.Context) (passCount int) {
+	for attempt := range s.attempts {
+		if !attempt.isWatching && !s.finder.calls.covers(attempt.run.path) {
+			passCount++
+		}
+	}
+	for ; len(s.queue) > 0 && passCount < s.ParallelCount; passCount++ {
+		s.startAttempt(ctx, s.queue[0], false)
+		s.queue = s.queue[1:]
 	}
 	return passCount
 }
@@ -269,34 +295,41 @@ func (s *runScheduler) startPasses(ctx context.Context) (passCount int) {
 func (s *runScheduler) startAttempt(ctx context.Context, run *trackedRun, isWatching bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	attempt := &runAttempt{run: run, isWatching: isWatching, cancel: cancel, result: run.result}
-	run.attempt = attempt
+	run.attempt, s.attempts[attempt] = attempt, true
 	go func() {
 		defer cancel()
 		s.storeRun(ctx, attempt)
-		s.finished <- attempt
+		select {
+		case s.finished <- attempt:
+		case <-s.stopped:
+		}
 	}()
 }
 
+// stopAttempts abandons an attempt that is blocked in a hung mount.
 func (s *runScheduler) stopAttempts() {
-	attemptCount := 0
-	for _, run := range s.runs {
-		if run.attempt != nil {
-			run.cancelAttempt()
-			attemptCount++
+	defer close(s.stopped)
+	for attempt := range s.attempts {
+		attempt.run.cancelAttempt()
+		if s.finder.calls.covers(attempt.run.path) {
+			delete(s.attempts, attempt)
 		}
 	}
-	for range attemptCount {
-		<-s.finished
+	for timeout := time.After(pathTimeout); len(s.attempts) > 0; {
+		select {
+		case attempt := <-s.finished:
+			delete(s.attempts, attempt)
+		case <-timeout:
+			return
+		}
 	}
 }
 
 // finishAttempt reports the result and schedules the next attempt. It fails if that result applies to every run.
 func (s *runScheduler) finishAttempt(attempt *runAttempt) error {
 	run, result := attempt.run, attempt.result
+	delete(s.attempts, attempt)
 	run.attempt, run.isAwaitingMarker = nil, attempt.isWatching
-	if run.files != (fingerprint{}) {
-		s.storedRuns.Store(run.path, run.info)
-	}
 	if isTokenError(result.Err) {
 		return result.Err
 	}

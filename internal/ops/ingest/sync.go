@@ -128,10 +128,8 @@ func (s *syncer) storeTree(ctx context.Context) error {
 			s.index.file.Close()
 		}
 	}()
-	if s.gate != nil {
-		stopFlushing := s.gate.startFlushing(ctx)
-		defer stopFlushing()
-	}
+	stopFlushing := s.startFlushing(ctx)
+	defer stopFlushing()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		start := time.Now()
 		err := s.synchronize(ctx)
@@ -193,21 +191,32 @@ func (s *syncer) synchronize(ctx context.Context) error {
 	if err := s.checkResults(); err != nil {
 		return err
 	}
-	if err := s.checkStored(s.bound); err != nil {
+	if _, err := s.checkStored(ctx, s.bound); err != nil {
 		return protocol.Errorf(protocol.Unwritten, "%v", err)
 	}
 	return nil
 }
 
-// checkStored is the last step before a success. It fails with errTreeChanged for a selected file that is not in stored.
-// A file that has vanished has no bytes that are missing from the cluster.
-func (s *syncer) checkStored(stored fingerprintSet) error {
+// checkStored is the last step before a success. It fails with errTreeChanged for a selected file whose version is not
+// in stored, or whose content is not in s.bound. A file that has vanished has no bytes that are missing from the cluster.
+// It returns the results of walkContents.
+func (s *syncer) checkStored(ctx context.Context, stored fingerprintSet) (fingerprintSet, error) {
+	contents := fingerprintSet{}
+	for entry := range s.walkContents(ctx) {
+		if entry.Err == nil && !s.bound.contains(entry) && stored.contains(transfer.Entry{Path: entry.Path, Version: entry.Version}) {
+			entry.Err = errMappedWrite
+		}
+		if entry.Err != nil && !errors.Is(entry.Err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %q: %w", errTreeChanged, entry.Path, entry.Err)
+		}
+		contents.add(entry)
+	}
 	for entry := range s.walk(".", nil, nil) {
 		if !stored.contains(entry) && !errors.Is(entry.Err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path)
+			return nil, fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path)
 		}
 	}
-	return nil
+	return contents, nil
 }
 
 // connect finds a wrong token or name at the start, and not when the first file has settled.

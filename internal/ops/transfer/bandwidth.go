@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 const (
@@ -133,11 +132,12 @@ func (b *BandwidthLimit) waitToSend(ctx context.Context, sizeBytes int) error {
 	return nil
 }
 
-// listPutOptions also limits an upload's buffer to one second of data. Its blobs, each of
-// which is sent at the link's full speed, shrink accordingly.
-func (b *BandwidthLimit) listPutOptions() []client.PutOption {
-	if b == nil {
-		return nil
+// listPutOptions limits an upload's buffer to its share of the memory, and to one second of a limited bandwidth.
+// Its blobs, each of which is sent at the link's full speed, shrink accordingly.
+func (c *Copier) listPutOptions() []client.PutOption {
+	if c.Bandwidth == nil {
+		return []client.PutOption{client.BufferBytes(c.selectBufferBytes())}
 	}
-	return []client.PutOption{client.WithRateLimit(b.waitToSend), client.BufferBytes(resources.ReadLimits().LimitClientBytes(int(min(b.selectRate(time.Now()), budgetBytes))))}
+	bufferBytes := min(c.selectBufferBytes(), int(min(c.Bandwidth.selectRate(time.Now()), budgetBytes)))
+	return []client.PutOption{client.WithRateLimit(c.Bandwidth.waitToSend), client.BufferBytes(bufferBytes)}
 }

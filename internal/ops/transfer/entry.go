@@ -112,7 +112,7 @@ func (c *Copier) StageEntry(ctx context.Context, tree Tree, entry Entry, name st
 			return err
 		}
 		checkpoint.flush() // Every line must reach the disk anyway, so a delay would only risk it.
-		err = c.Client.StageObject(ctx, name, c.trackProgress(ctx, content), checkpoint, c.Bandwidth.listPutOptions()...)
+		err = c.Client.StageObject(ctx, name, c.trackProgress(ctx, content), checkpoint, c.listPutOptions()...)
 		return errors.Join(err, checkpoint.close())
 	})
 }
@@ -127,7 +127,7 @@ func (c *Copier) CompareEntry(ctx context.Context, tree Tree, entry Entry, name 
 // CompareContent is client.CompareObject for entry.
 func (c *Copier) CompareContent(ctx context.Context, tree Tree, entry Entry, name string, options ...client.PutOption) (object client.Object, err error) {
 	err = tree.readEntry(entry, func(content *stableReader) (err error) {
-		object, err = c.Client.CompareObject(ctx, name, c.trackProgress(ctx, content), options...)
+		object, err = c.Client.CompareObject(ctx, name, c.trackProgress(ctx, content), append(options, client.BufferBytes(c.selectBufferBytes()))...)
 		return err
 	})
 	return object, err

@@ -16,6 +16,8 @@ const (
 	// budgetBytes bounds the total size of the files in flight. A larger file runs
 	// alone: the client buffers no more than this for it, and uses every chain.
 	budgetBytes = 96 << 20
+	// minShareBytes leaves a group the smallest buffer of an upload.
+	minShareBytes = 4 << 20
 	// maxFileCount files in flight are enough to fill group commits.
 	maxFileCount = 256
 	// descriptorsPerFile covers a file, its checkpoint or partial download, and a share of the connections.
@@ -46,12 +48,21 @@ type Group struct {
 	minWeightBytes, maxWeightBytes int64
 }
 
+func (c *Copier) shareLimits(limits resources.Limits) resources.Limits {
+	shareCount := max(c.ShareCount, 1)
+	return resources.Limits{MemoryBytes: max(limits.MemoryBytes/shareCount, minShareBytes), DescriptorCount: limits.DescriptorCount / shareCount}
+}
+
+func (c *Copier) selectBufferBytes() int {
+	return c.shareLimits(resources.ReadLimits()).LimitClientBytes(budgetBytes)
+}
+
 // NewGroup returns a group, and the context for its tasks, which ends when the group stops.
 // The caller must end with Wait.
-func NewGroup(ctx context.Context) (*Group, context.Context) {
+func (c *Copier) NewGroup(ctx context.Context) (*Group, context.Context) {
 	ctx, stop := context.WithCancelCause(ctx)
-	limits := resources.ReadLimits()
-	totalBytes := int64(limits.LimitClientBytes(budgetBytes))
+	limits := c.shareLimits(resources.ReadLimits())
+	totalBytes := int64(c.selectBufferBytes())
 	fileCount := min(max(limits.DescriptorCount/descriptorsPerFile, 1), maxFileCount)
 	minWeightBytes := min(max(totalBytes/int64(fileCount), budgetBytes/maxFileCount), totalBytes)
 	return &Group{ctx: ctx, stop: stop, budget: semaphore.NewWeighted(totalBytes), minWeightBytes: minWeightBytes, maxWeightBytes: totalBytes}, ctx

@@ -17,7 +17,7 @@ import (
 
 // PutStream stores everything that content returns as the object name.
 func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string, options ...client.PutOption) (result Result, err error) {
-	options = slices.Concat(options, c.Bandwidth.listPutOptions(), []client.PutOption{client.ReportCopies(&result.Copies)})
+	options = slices.Concat(options, c.listPutOptions(), []client.PutOption{client.ReportCopies(&result.Copies)})
 	if c.Expected.SHA256 != nil {
 		options = append(options, client.ExpectSHA256(*c.Expected.SHA256))
 	}

@@ -61,6 +61,9 @@ func (t Tree) Close() {
 	}
 }
 
+// RootInfo identifies the directory of t for os.SameFile.
+func (t Tree) RootInfo() fs.FileInfo { return t.rootInfo }
+
 // IsAt reports whether localPath leads to the directory of t. It fails if localPath leads to nothing.
 func (t Tree) IsAt(localPath string) (bool, error) {
 	info, err := os.Stat(localPath)

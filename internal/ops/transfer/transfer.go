@@ -42,6 +42,8 @@ type Copier struct {
 	// StateDirectory holds the checkpoints of uploads. Without it, an interrupted file starts again.
 	StateDirectory string
 	Bandwidth      *BandwidthLimit
+	// ShareCount, unless it is zero, is the number of groups that run at once. Each gets an equal share of the process's limits.
+	ShareCount int
 
 	checkpointWarning, timeWarning sync.Once
 }
@@ -78,7 +80,7 @@ type task struct {
 // runTasks runs tasks in parallel, and stops at an error of the sequence or one of
 // stoppingErrors. It iterates over tasks twice if c.Progress is set.
 func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Summary, error) {
-	group, ctx := NewGroup(ctx)
+	group, ctx := c.NewGroup(ctx)
 	if c.Progress != nil {
 		// The caller may close the source of tasks afterwards. Wait ends ctx.
 		var counter sync.WaitGroup

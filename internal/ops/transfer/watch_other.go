@@ -23,4 +23,4 @@ func hidesMappedWrites(*os.File) bool { return false }
 func readMountID(string) uint64 { return 0 }
 
 // Flush does nothing, because only Linux can sync one filesystem.
-func (Tree) Flush(func(string) bool) {}
+func (Tree) Flush(func(string) bool) error { return nil }

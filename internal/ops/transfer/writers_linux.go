@@ -53,24 +53,30 @@ func hidesMappedWrites(file *os.File) bool {
 }
 
 // Flush makes the content of the tree's files durable, as far as their filesystems let a reader do that.
-// It does not access a mount point for whose relative path isExcluded is true.
-func (t Tree) Flush(isExcluded func(relativePath string) bool) {
-	t.syncFilesystem(".", true)
+// It does not access a mount point for whose relative path isExcluded is true. Its error may concern any file of those filesystems.
+func (t Tree) Flush(isExcluded func(relativePath string) bool) error {
+	err := t.syncFilesystem(".", true)
 	for _, mountPoint := range t.listMountPoints() {
 		if isExcluded(mountPoint) {
 			continue
 		}
 		if entry := t.Stat(mountPoint); entry.Err == nil {
-			t.syncFilesystem(mountPoint, entry.IsDirectory)
+			err = errors.Join(err, t.syncFilesystem(mountPoint, entry.IsDirectory))
 		}
 	}
+	return err
 }
 
-func (t Tree) syncFilesystem(relativePath string, isDirectory bool) {
-	if file, err := t.openPath(relativePath, isDirectory); err == nil {
-		_ = unix.Syncfs(int(file.Fd())) // Its error may concern any file of the filesystem.
-		file.Close()
+func (t Tree) syncFilesystem(relativePath string, isDirectory bool) error {
+	file, err := t.openPath(relativePath, isDirectory)
+	if err != nil {
+		return nil // A walk reports it.
 	}
+	defer file.Close()
+	if err := unix.Syncfs(int(file.Fd())); matchesAny(err, []error{unix.EIO, unix.ENOSPC, unix.EDQUOT}) {
+		return &os.PathError{Op: "syncfs", Path: file.Name(), Err: err}
+	}
+	return nil
 }
 
 var mountPointDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
