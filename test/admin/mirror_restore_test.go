@@ -287,8 +287,15 @@ func TestSyncStoresAgainWhatARestoreHasLost(t *testing.T) {
 	c := startMirroredCluster(t, deploymenttest.Config{})
 	servers := c.listChainServers(0)
 	c.runShell(`mkdir -p root/run && echo reads >root/run/data && touch root/run/done && echo first | chainstore append lab/log`)
+	// These objects outlast the restore, and their lists do not.
+	c.Run("put", "-r", "root/run", "lab/marked")
+	c.Run("put", "-r", "root/run", "lab/unmarked")
 	c.Run("mirror", "wait")
 	c.killAgent()
+	survivors := []string{"sync root/run lab/marked --marker done --settle 0s", "sync root/run lab/unmarked --assume-complete --settle 0s"}
+	for _, command := range survivors {
+		c.Run(strings.Fields(command + " --state-dir state --merge")...)
+	}
 	syncAndCompare := func() {
 		c.Run("sync", "root", "lab/runs", "--runs", "--marker", "done", "--settle", "0s", "--state-dir", "state")
 		c.Run("compare", "root/run", "lab/runs/run")
@@ -306,6 +313,12 @@ func TestSyncStoresAgainWhatARestoreHasLost(t *testing.T) {
 	c.WaitUntilHealthy()
 	c.ExpectFailure("not found", "get", "lab/runs/run/data", "copy")
 	syncAndCompare()
+	c.runShell("echo late >root/run/late")
+	for _, command := range survivors {
+		c.ExpectFailure("written", strings.Fields(command+" --state-dir other-state")...)
+		c.Run(strings.Fields(command + " --state-dir state")...)
+		c.Run("compare", "root/run", strings.Fields(command)[2])
+	}
 }
 
 func TestRestoreOfASite(t *testing.T) {

@@ -285,17 +285,22 @@ func testNameInAnotherRun(s *shell) {
 func testLostList(s *shell) {
 	s.writeFiles(map[string]string{"run/done": "", "run/only-in-the-lost-list": "1"})
 	s.newMarkerSync("run", "lost").requireSuccess()
-	s.writeFiles(map[string]string{"list": s.run("get", "lost/.sync-run", "-")})
+	list := s.run("get", "lost/.sync-run", "-")
 	var directories []string
 	for _, node := range s.cluster.Nodes() {
 		directories = append(directories, node.DataDirectories...)
 	}
 	testutil.InvertStoredBytes(s, directories, []byte("  only-in-the-lost-list\n"), 1)
 	for _, name := range []string{"lost", "lost/inner"} {
-		s.newMarkerSync("run", name).requireExit("data lost")
+		s.newMarkerSync("run", name, "--state-dir", "empty-state").requireExit("data lost")
 	}
-	s.run("put", "list", "lost/.sync-run")
+	s.newMarkerSync("run", "lost/inner").requireExit("data lost")
+
+	// The saved copy restores the list, also for a tree that has grown.
+	s.writeFiles(map[string]string{"run/late": "2"})
 	s.newMarkerSync("run", "lost").requireSuccess()
+	checkEqual(s, "list", s.run("get", "lost/.sync-run", "-"), list)
+	s.run("compare", "run", "lost")
 }
 
 func testUnstorableFileIsNotListed(s *shell) {

@@ -26,6 +26,10 @@ type storedLists struct {
 	count int
 	// lastDigest is zero if there is no list.
 	lastDigest client.SHA256
+	// mayBeLost means that the next list may have been among the records of a waived loss.
+	mayBeLost bool
+	// isMerged means that NAME has no list, and may have objects all the same.
+	isMerged bool
 }
 
 // newRefusal returns the error for a NAME that belongs to other data. It matches protocol.Written.
@@ -36,11 +40,18 @@ func newRefusal(format string, arguments ...any) error {
 func (s *syncer) formatListName(index int) string { return s.formatName(runlist.FormatName(index)) }
 
 // findLists also fails with client.ErrDataLost, which proves neither that a list exists nor that it does not.
+// count is then the index of that list. One that a later list supersedes is not needed.
 func (s *syncer) findLists(ctx context.Context) (storedLists, error) {
 	for lists := (storedLists{}); ; lists.count++ {
 		object, err := s.Copier.Client.StatObject(ctx, s.formatListName(lists.count))
 		if errors.Is(err, client.ErrNotFound) {
+			lists.mayBeLost = client.HasUnidentifiedLoss(err)
 			return lists, nil
+		}
+		if errors.Is(err, client.ErrDataLost) {
+			if _, err := s.Copier.Client.StatObject(ctx, s.formatListName(lists.count+1)); err == nil {
+				continue
+			}
 		}
 		if err != nil {
 			return lists, fmt.Errorf("find the list of the run: %w", err)
@@ -49,10 +60,11 @@ func (s *syncer) findLists(ctx context.Context) (storedLists, error) {
 	}
 }
 
-// findListsOrVacancy is findLists that also applies checkVacant to a NAME without a list.
-func (s *syncer) findListsOrVacancy(ctx context.Context) (storedLists, error) {
+// findListsOrVacancy is findLists that also applies checkVacant to a NAME without a list. list may be nil.
+func (s *syncer) findListsOrVacancy(ctx context.Context, list *listing) (storedLists, error) {
 	lists, err := s.findLists(ctx)
 	if err != nil || lists.count > 0 || s.config.Merges {
+		lists.isMerged = lists.count == 0
 		return lists, err
 	}
 	refusal := s.checkVacant(ctx)
@@ -62,6 +74,9 @@ func (s *syncer) findListsOrVacancy(ctx context.Context) (storedLists, error) {
 	// The objects may be those of a concurrent sync of this run, whose list precedes them.
 	if lists, err = s.findLists(ctx); err != nil || lists.count > 0 {
 		return lists, err
+	}
+	if lists.isMerged = lists.mayBeLost && list != nil && s.hasClaimedBefore(ctx, list); lists.isMerged {
+		return lists, nil
 	}
 	return lists, refusal
 }
@@ -118,10 +133,10 @@ func (s *syncer) checkConflicts(ctx context.Context, files []listedFile) error {
 }
 
 func (s *syncer) selectListIndex(ctx context.Context, list *listing) (index int, lists storedLists, err error) {
-	switch lists, err = s.findListsOrVacancy(ctx); {
+	switch lists, err = s.findListsOrVacancy(ctx, list); {
 	case err != nil:
 		return 0, lists, err
-	case lists.count == 0 && s.config.Merges:
+	case lists.isMerged:
 		return 0, lists, s.checkNames(ctx, list.files, true)
 	case lists.count == 0:
 		return 0, lists, nil
@@ -145,6 +160,9 @@ func (s *syncer) selectListIndex(ctx context.Context, list *listing) (index int,
 func (s *syncer) claim(ctx context.Context, list *listing) error {
 	for {
 		index, lists, err := s.planClaim(ctx, list)
+		if errors.Is(err, client.ErrDataLost) && s.restoreLastList(ctx) {
+			index, lists, err = s.planClaim(ctx, list)
+		}
 		if err != nil {
 			return err
 		}
@@ -231,13 +249,9 @@ func (s *syncer) readSavedList(ctx context.Context, digest client.SHA256, decode
 	if err != nil {
 		return false
 	}
-	file, err := os.Open(statePath)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
 	hash := sha256.New()
-	return decode(io.TeeReader(file, hash)) == nil && client.SHA256(hash.Sum(nil)) == digest
+	err = useFile(statePath, func(content io.Reader) error { return decode(io.TeeReader(content, hash)) })
+	return err == nil && client.SHA256(hash.Sum(nil)) == digest
 }
 
 // checkNames fails with protocol.Written if the name of one of files holds other bytes or, unless allowsMissing, does not exist.
@@ -282,7 +296,7 @@ func (s *syncer) excuseRefusal(ctx context.Context, list *listing, refusal error
 // checkNameEarly refuses a run whose marker does not exist yet, if NAME has data that is not that of the tree.
 // It only spares a wait until the end of the run: claim decides.
 func (s *syncer) checkNameEarly(ctx context.Context) error {
-	lists, err := s.findListsOrVacancy(ctx)
+	lists, err := s.findListsOrVacancy(ctx, nil)
 	if err == nil && lists.count > 0 {
 		err = s.checkLastList(ctx, lists, func(file runlist.File) string {
 			if errors.Is(s.tree.Stat(file.Path).Err, os.ErrNotExist) {

@@ -84,6 +84,12 @@ func openIndex(path string) (*index, error) {
 // setLosses hides the entries that were added under another result of fetchLossDigest. No other call may overlap with it.
 func (x *index) setLosses(losses string) { x.scope = x.file.Name() + losses }
 
+func (x *index) isEmpty() bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return len(x.members) == 0
+}
+
 func (x *index) contains(entry transfer.Entry) bool {
 	member := computeFingerprint(x.scope, entry)
 	x.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -243,7 +244,11 @@ func (s *syncer) connect(ctx context.Context) error {
 
 // checkName fails if the token does not cover Name, or if checkNameEarly fails.
 func (s *syncer) checkName(ctx context.Context) error {
-	if _, err := s.findLists(ctx); err != nil || s.gate == nil || s.gate.hasMarker() {
+	_, err := s.findLists(ctx)
+	if errors.Is(err, client.ErrDataLost) && !s.config.IsDryRun && s.restoreLastList(ctx) {
+		_, err = s.findLists(ctx)
+	}
+	if err != nil || s.gate == nil || s.gate.hasMarker() {
 		return err
 	}
 	return s.checkNameEarly(ctx)
