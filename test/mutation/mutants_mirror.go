@@ -92,7 +92,7 @@ var _ = registerMutants([]mutant{
 		{"mirror/agent/load.go", "addChunk(damaged.key, rangeset.Range{})", "addChunk(damaged.key, damaged.key.Range)"},
 	}},
 	{"R22", "A pack counts without its record", testID{"internal/mirror/agent", "TestPackCountsOnlyWithItsRecord"}, []edit{
-		{"mirror/agent/load.go", `case record.kind == "":`, "case record.kind == \"\":\n\t\t\tpacks = append(packs, storedPack{entry, layout.KindVerified})"},
+		{"mirror/agent/load.go", `case record.kind == "":`, "case record.kind == \"\":\n\t\t\tvisit(storedPack{entry, layout.KindVerified})"},
 	}},
 	{"R22", "A truncated pack counts", testID{"internal/mirror/agent", "TestPackCountsOnlyWithItsRecord"}, []edit{
 		{"mirror/agent/load.go", "record.encryptedBytes != uint64(entry.SizeBytes)", "false"},
@@ -122,6 +122,9 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R24", "A map precedes the projection of its handover", testID{"internal/mirror/agent", "TestMapFollowsTheHandoverOfAnotherAgentsChain"}, []edit{
 		{"mirror/agent/metadata.go", "range m.Handovers {", "range m.Handovers[:0] {"},
+	}},
+	{"R26", "A slow listing is discarded with its request", testID{"test/rules", "TestWaiverOutlastsASlowListing"}, []edit{
+		{"mirror/logreader/reader.go", "len(suspected) > 0 && cached.duration > retryDuration", "false"},
 	}},
 	{"R25", "An append waits for the mirror", mirrorSeedsTest, []edit{
 		{"server/routes.go", "\ts.head.Handle(write)", "\tif m := s.measureMirror(); m != nil && m.Lag != nil && m.Lag.Seconds > 2 {\n\t\treturn protocol.Errorf(protocol.NoSpace, \"\")\n\t}\n\ts.head.Handle(write)"},

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
@@ -262,5 +263,25 @@ func TestRepeatedRestoreOfAChainLeavesTheEpochOfItsSilentServers(t *testing.T) {
 		plan, err := admin.RestoreChain(context.Background(), s.newRestore(), 0, describeServers(s.machines...))
 		s.requireNoError(err)
 		expectEqual(s.script, "the repetition changes the map", plan.Next != nil, false)
+	})
+}
+
+func TestWaiverOutlastsASlowListing(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		mirrored := s.appendBlob("mirrored blob")
+		s.mirrorEverything()
+		epoch := s.readLatestProjection().Epoch
+		s.restoreChain()
+		s.startAgent()
+		s.waitForCopies()
+		s.store.Intercept = func(operation, key string) error {
+			if operation == "list" && strings.Contains(key, fmt.Sprintf("/packs/0000/%08x-", epoch)) {
+				s.sleep(12 * time.Second)
+			}
+			return nil
+		}
+		s.waiveGap()
+		s.sendRead(mirrored).expectData("mirrored blob")
 	})
 }

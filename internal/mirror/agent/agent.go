@@ -219,8 +219,7 @@ func (s *session) addChains(ctx context.Context) error {
 	}
 	owned := slices.DeleteFunc(slices.Clone(added), func(c *chain) bool { return !c.isOwned })
 	if err := s.runParallel(len(owned), chainConcurrency, func(index int) error {
-		_, err := s.loadChain(ctx, owned[index])
-		return err
+		return s.loadChain(ctx, owned[index])
 	}); err != nil {
 		return err
 	}

@@ -43,12 +43,7 @@ func (s *session) runAudits() {
 		chains := s.listOwnedChains()
 		if err == nil {
 			err = s.runParallel(len(chains), chainConcurrency, func(index int) error {
-				return s.auditChain(ctx, chains[index], func(stored storedPack) error {
-					if stored.Attempt%auditGroupCount != group {
-						return nil
-					}
-					return s.samplePack(ctx, stored)
-				})
+				return s.auditChain(ctx, chains[index], func(stored storedPack) bool { return stored.Attempt%auditGroupCount == group }, s.samplePack)
 			})
 		}
 		s.setProblem(&s.problems, activityAudit, err)
@@ -60,15 +55,15 @@ func (s *session) runAudits() {
 	}
 }
 
-// auditChain lists c again, and rejects the packs that check finds missing, damaged or unreadable.
-func (s *session) auditChain(ctx context.Context, c *chain, check func(storedPack) error) error {
-	packs, err := s.loadChain(ctx, c)
+// auditChain lists c again, and rejects the selected packs that check finds missing, damaged or unreadable.
+func (s *session) auditChain(ctx context.Context, c *chain, isSelected func(storedPack) bool, check func(context.Context, storedPack) error) error {
+	packs, err := s.loadChainPacks(ctx, c, isSelected)
 	if err != nil {
 		return err
 	}
 	var hasDamage atomic.Bool
 	err = s.runParallel(len(packs), packCheckConcurrency, func(index int) error {
-		err := check(packs[index])
+		err := check(ctx, packs[index])
 		if !repository.IsObjectFailure(err) {
 			return err
 		}
@@ -76,8 +71,7 @@ func (s *session) auditChain(ctx context.Context, c *chain, check func(storedPac
 		return s.rejectPack(ctx, c, packs[index].Key, err)
 	})
 	if hasDamage.Load() {
-		_, loadErr := s.loadChain(ctx, c)
-		err = cmp.Or(err, loadErr)
+		err = cmp.Or(err, s.loadChain(ctx, c))
 	}
 	return err
 }

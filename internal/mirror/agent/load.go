@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -26,8 +27,8 @@ type storedPack struct {
 
 // readObjects lists directory, which belongs to c, and passes each object to read. It returns the keys of the valid objects, and the damaged or unreadable ones.
 func (s *session) readObjects(ctx context.Context, c *chain, directory string, read func(layout.Key) error) (valid []layout.Key, damage []damagedObject, err error) {
-	entries, err := s.listEvidence(ctx, c, directory)
-	if err != nil {
+	var entries []repository.Entry
+	if err := s.listEvidence(ctx, c, directory, func(entry repository.Entry) { entries = append(entries, entry) }); err != nil {
 		return nil, nil, err
 	}
 	failures := make([]error, len(entries))
@@ -91,8 +92,14 @@ func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObjec
 }
 
 // loadChain replaces what c assumes about the store by what that holds. It reads every projection and
-// chunk, and takes a pack's record for proof. It returns the packs that count. Uploads may go on meanwhile.
-func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error) {
+// chunk, and takes a pack's record for proof. Uploads may go on meanwhile.
+func (s *session) loadChain(ctx context.Context, c *chain) error {
+	_, err := s.loadChainPacks(ctx, c, func(storedPack) bool { return false })
+	return err
+}
+
+// loadChainPacks is loadChain that returns the packs which count and which isSelected accepts.
+func (s *session) loadChainPacks(ctx context.Context, c *chain, isSelected func(storedPack) bool) (selected []storedPack, err error) {
 	c.loadLock.Acquire(s.Runtime)
 	defer c.loadLock.Release()
 	damage, err := s.loadProjections(ctx, c)
@@ -117,9 +124,33 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 	if err != nil {
 		return nil, err
 	}
-	packs, damagedPacks, err := s.listPacks(ctx, c)
+	listed := inventory{}
+	for _, key := range chunks {
+		listed.findLog(key.Log).addChunk(key, s.repository.LimitRange(key))
+	}
+	for _, damaged := range damagedChunks {
+		listed.findLog(damaged.key.Log).addChunk(damaged.key, rangeset.Range{})
+	}
+	for _, log := range listed {
+		log.chunked = rangeset.Collect(log.chunkRanges)
+	}
+	var incompletePacks []storedPack
+	damagedPacks, err := s.listPacks(ctx, c, func(stored storedPack) {
+		if stored.recordKind == layout.KindVerified {
+			listed.findLog(stored.Log).addPack(stored.Entry, s.repository.LimitRange(stored.Key))
+		} else {
+			incompletePacks = append(incompletePacks, stored)
+		}
+		if isSelected(stored) {
+			selected = append(selected, stored)
+		}
+	})
 	if err != nil {
 		return nil, err
+	}
+	for _, log := range listed {
+		log.packed = rangeset.Collect(log.packRanges)
+		log.covered = rangeset.Collect(log.validChunkRanges).Union(log.packed)
 	}
 	salvaged, damagedSalvaged, err := s.readObjects(ctx, c, layout.KindSalvaged.ChainPrefix(c.id), func(key layout.Key) error {
 		s.chunkMemory.acquire(salvageMemoryBytes)
@@ -130,19 +161,12 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 	if err != nil {
 		return nil, err
 	}
-	listed := inventory{}
 	for _, key := range salvaged {
 		log := listed.findLog(key.Log)
 		log.salvaged = log.salvaged.Add(s.repository.LimitRange(key))
 	}
-	for _, key := range chunks {
-		listed.findLog(key.Log).addChunk(key, s.repository.LimitRange(key))
-	}
-	for _, damaged := range damagedChunks {
-		listed.findLog(damaged.key.Log).addChunk(damaged.key, rangeset.Range{})
-	}
-	for _, stored := range packs {
-		if err := s.addPack(ctx, listed.findLog(stored.Log), stored); err != nil {
+	for _, stored := range incompletePacks {
+		if err := s.addIncompletePack(ctx, listed.findLog(stored.Log), stored); err != nil {
 			return nil, err
 		}
 	}
@@ -155,26 +179,34 @@ func (s *session) loadChain(ctx context.Context, c *chain) ([]storedPack, error)
 		}
 		s.reopenLogs(c)
 	})
-	return packs, nil
+	return selected, nil
 }
 
-// listPacks joins the packs of c with their records.
-func (s *session) listPacks(ctx context.Context, c *chain) (packs []storedPack, damage []damagedObject, err error) {
+// listPacks joins the packs of c with their records, and calls visit with the mutex for each that counts.
+// It keeps a hash of each record's key, which takes a tenth of the memory. After a collision, a pack is uploaded again.
+func (s *session) listPacks(ctx context.Context, c *chain, visit func(storedPack)) (damage []damagedObject, err error) {
 	type packRecord struct {
 		kind           layout.Kind
 		encryptedBytes uint64
 	}
-	records := map[layout.Key]packRecord{}
+	seed, verifiedSizes, otherRecords := maphash.MakeSeed(), map[uint64]uint64{}, map[layout.Key]packRecord{}
 	for _, kind := range []layout.Kind{layout.KindVerified, layout.KindIncomplete, layout.KindDamaged} {
-		if err := s.repository.List(ctx, kind.ChainPrefix(c.id), func(entry repository.Entry) { records[entry.LocatePack()] = packRecord{kind, entry.Number} }); err != nil {
-			return nil, nil, err
+		if err := s.repository.List(ctx, kind.ChainPrefix(c.id), func(entry repository.Entry) {
+			if kind == layout.KindVerified {
+				verifiedSizes[maphash.Comparable(seed, entry.LocatePack())] = entry.Number
+			} else {
+				otherRecords[entry.LocatePack()] = packRecord{kind, entry.Number}
+			}
+		}); err != nil {
+			return nil, err
 		}
 	}
-	entries, err := s.listEvidence(ctx, c, layout.KindPack.ChainPrefix(c.id))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, entry := range entries {
-		switch record := records[entry.Key]; {
+	err = s.listEvidence(ctx, c, layout.KindPack.ChainPrefix(c.id), func(entry repository.Entry) {
+		record := otherRecords[entry.Key]
+		if sizeBytes, isVerified := verifiedSizes[maphash.Comparable(seed, entry.Key)]; isVerified && record.kind == "" {
+			record = packRecord{layout.KindVerified, sizeBytes}
+		}
+		switch {
 		case c.rejectedPacks[entry.Key] != nil:
 			damage = append(damage, damagedObject{entry.Key, c.rejectedPacks[entry.Key]})
 		case record.kind == layout.KindDamaged:
@@ -184,10 +216,10 @@ func (s *session) listPacks(ctx context.Context, c *chain) (packs []storedPack, 
 			cause := fmt.Errorf("it has %d bytes, expected %d", entry.SizeBytes, record.encryptedBytes)
 			damage = append(damage, damagedObject{entry.Key, s.repository.NewDamageError(entry.Key, cause)})
 		default:
-			packs = append(packs, storedPack{entry, record.kind})
+			visit(storedPack{entry, record.kind})
 		}
-	}
-	return packs, damage, err
+	})
+	return damage, err
 }
 
 // inventory is the result of a listing, by log.
@@ -196,6 +228,8 @@ type inventory map[cluster.EpochID]*listedLog
 type listedLog struct {
 	covered, packed, incompletePacks, chunked, salvaged rangeset.Set
 	chunks                                              []layout.Key
+	// These are in the order of the listing, in which a set would be slow to build.
+	chunkRanges, validChunkRanges, packRanges []rangeset.Range
 	// packsWithChunks are the intact packs that overlap chunks.
 	packsWithChunks []repository.Entry
 }
@@ -211,20 +245,25 @@ func (i inventory) findLog(id cluster.EpochID) *listedLog {
 func (l *listedLog) addChunk(key layout.Key, covered rangeset.Range) {
 	// An earlier generation is never changed, so its chunks await no pack.
 	if key.Ancestor == 0 {
-		l.chunks, l.chunked = append(l.chunks, key), l.chunked.Add(key.Range)
+		l.chunks, l.chunkRanges = append(l.chunks, key), append(l.chunkRanges, key.Range)
 	}
-	l.covered = l.covered.Add(covered)
+	if !covered.IsEmpty() {
+		l.validChunkRanges = append(l.validChunkRanges, covered)
+	}
 }
 
-func (s *session) addPack(ctx context.Context, log *listedLog, stored storedPack) error {
-	included := s.repository.LimitRange(stored.Key)
-	if stored.recordKind == layout.KindVerified {
-		log.covered, log.packed = log.covered.Add(included), log.packed.Add(included)
-		if slices.ContainsFunc(log.chunked, stored.Range.Overlaps) {
-			log.packsWithChunks = append(log.packsWithChunks, stored.Entry)
-		}
-		return nil
+// addPack adds an intact pack of which covered counts.
+func (l *listedLog) addPack(entry repository.Entry, covered rangeset.Range) {
+	if !covered.IsEmpty() {
+		l.packRanges = append(l.packRanges, covered)
 	}
+	if slices.ContainsFunc(l.chunked, entry.Range.Overlaps) {
+		l.packsWithChunks = append(l.packsWithChunks, entry)
+	}
+}
+
+func (s *session) addIncompletePack(ctx context.Context, log *listedLog, stored storedPack) error {
+	included := s.repository.LimitRange(stored.Key)
 	record, err := s.readPackRecord(ctx, stored)
 	if repository.IsObjectFailure(err) {
 		return nil

@@ -65,7 +65,7 @@ func TestCoverageNamesTheLostRangesThatTheMirrorLacks(t *testing.T) {
 			f.withMutex(func() { f.clusterMap.Chains[0].LostRanges = []cluster.LostRange{{Epoch: 1, Range: lost}} })
 			// The second listing finds the objects of the first pass.
 			for pass := range 2 {
-				_, err := f.loadChain(ctx, f.chains[0])
+				err := f.loadChain(ctx, f.chains[0])
 				testutil.RequireNoError(t, err)
 				f.mirrorLatestEpoch()
 				if coverage := f.mirrorLatestEpoch(); coverage.Omission != testCase.expected || (coverage.FindLog(1).PrefixBytes < whole.End) != testCase.isUnsalvaged {

@@ -254,8 +254,7 @@ func (s *session) readCoveringPacks(c *chain, log *logState) error {
 			if err := s.rejectPack(ctx, c, entry.Key, err); err != nil {
 				return err
 			}
-			_, err = s.loadChain(ctx, c)
-			return err
+			return s.loadChain(ctx, c)
 		}
 		if err != nil {
 			return err

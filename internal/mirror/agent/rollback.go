@@ -18,18 +18,18 @@ import (
 // maxStaleMapCount polls may find a server with an older map, as after every change, before the registry is asked.
 const maxStaleMapCount = 2
 
-// listEvidence lists directory, which belongs to c, and adds the log ranges of its keys to c.evidence.
-func (s *session) listEvidence(ctx context.Context, c *chain, directory string) ([]repository.Entry, error) {
-	entries, err := s.repository.ListAll(ctx, directory)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, entry := range entries {
-		if entry.Range = s.repository.LimitRange(entry.Key); !entry.Range.IsEmpty() {
-			c.evidence.AddKey(entry.Key)
+// listEvidence lists directory, which belongs to c, adds the log ranges of its keys to c.evidence, and calls visit with the mutex.
+func (s *session) listEvidence(ctx context.Context, c *chain, directory string, visit func(repository.Entry)) error {
+	return s.repository.List(ctx, directory, func(entry repository.Entry) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		included := entry.Key
+		if included.Range = s.repository.LimitRange(included); !included.Range.IsEmpty() {
+			c.evidence.AddKey(included)
+			c.checkedHistory = nil
 		}
-	}
-	c.checkedHistory = nil
-	return entries, err
+		visit(entry)
+	})
 }
 
 // checkHistory fails if history, which is that of c, contradicts its evidence.
@@ -63,7 +63,7 @@ func (s *session) checkAgainstStore(c *chain, history *cluster.History, projecti
 		}
 	}
 	for _, directory := range directories {
-		if _, err := s.listEvidence(s.tasks.Context(), c, directory); err != nil {
+		if err := s.listEvidence(s.tasks.Context(), c, directory, func(repository.Entry) {}); err != nil {
 			return err
 		}
 	}

@@ -152,8 +152,7 @@ func (s *session) rejectObject(key layout.Key, cause error) {
 		if key.Kind == layout.KindPack {
 			rejectErr = s.rejectPack(s.tasks.Context(), c, key, cause)
 		}
-		_, err := s.loadChain(s.tasks.Context(), c)
-		if err = errors.Join(rejectErr, err); err != nil && !s.tasks.IsStopped() {
+		if err := errors.Join(rejectErr, s.loadChain(s.tasks.Context(), c)); err != nil && !s.tasks.IsStopped() {
 			s.Logger.Warn("recording a damaged object has failed, which the next audit repeats", "error", err)
 		}
 	})

@@ -192,8 +192,7 @@ func TestChunkNeedsACoveringPackThatThisProcessHasRead(t *testing.T) {
 			if testCase.isDamaged {
 				testutil.RequireNoError(t, f.Store.Put(ctx, f.repository.Root.Prefix()+key.String(), strings.NewReader(strings.Repeat("x", int(record.EncryptedBytes)))))
 			}
-			_, err = f.loadChain(ctx, f.chains[0])
-			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, f.loadChain(ctx, f.chains[0]))
 			if testCase.packBytes == batchBytes {
 				// The agent would have no reason to read this pack.
 				f.withMutex(func() { f.chains[0].findLog(key.Log).readBack = rangeset.Set{key.Range} })
@@ -218,7 +217,7 @@ func testPackRecord(t *testing.T) {
 	f, ctx := openFixture(t, cluster.Mirror{Generation: 1}), t.Context()
 	key := layout.Key{Kind: layout.KindPack, Log: f.projections[0].ID(), Range: rangeset.Range{End: batchBytes}, Attempt: 1}
 	checkCoverage := func(step string, expectedBytes uint64) {
-		_, err := f.loadChain(ctx, f.chains[0])
+		err := f.loadChain(ctx, f.chains[0])
 		f.withMutex(func() {
 			if actual := f.chains[0].findLog(key.Log).covered.Length(); err != nil || actual != expectedBytes {
 				t.Errorf("%s: covered bytes = %d, %v; expected %d", step, actual, err, expectedBytes)

@@ -115,7 +115,7 @@ func (c *chain) checkOmission(result *ChainResult) error {
 
 func (s *session) inspectChain(ctx context.Context, c *chain, readsPacks bool, result *ChainResult) (err error) {
 	if readsPacks {
-		err = s.auditChain(ctx, c, func(stored storedPack) error { return s.verifyPack(ctx, stored) })
+		err = s.auditChain(ctx, c, func(storedPack) bool { return true }, s.verifyPack)
 	}
 	s.withMutex(func() {
 		result.Chain = c.id

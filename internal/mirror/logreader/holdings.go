@@ -19,7 +19,7 @@ const maxVerificationConcurrency, verificationBytes = 32, 2 * layout.MaxChunkByt
 // ListHoldings returns what the mirror has of log. It lacks all of suspected only by a listing and by reads that follow
 // the call. It holds a part only if a pack has a record or an object was readable, since a failed upload leaves one too.
 func (r *Reader) ListHoldings(log Log, suspected rangeset.Set) (protocol.MirrorHoldings, error) {
-	listed, err := r.listObjects(log, false)
+	listed, err := r.loadListing(log, suspected, func(*listing) bool { return true })
 	if err != nil {
 		return protocol.MirrorHoldings{}, err
 	}
@@ -40,7 +40,7 @@ func (r *Reader) ListHoldings(log Log, suspected rangeset.Set) (protocol.MirrorH
 		case isDamage(err):
 			err = nil
 		case !isCurrent && (witness == nil || errors.Is(err, protocol.NotFound)):
-			if listed, err = r.listObjects(log, true); err == nil {
+			if listed, err = r.listAgain(log, suspected, err); err == nil {
 				err = r.repeatFailedReads(r.applyDamage(listed), suspected)
 			}
 			if isCurrent = true; err != nil {
@@ -52,6 +52,14 @@ func (r *Reader) ListHoldings(log Log, suspected rangeset.Set) (protocol.MirrorH
 			return collectHoldings(objects), err
 		}
 	}
+}
+
+// listAgain follows a listing that lacks a part of suspected. missingErr, unless nil, shows that it is outdated.
+func (r *Reader) listAgain(log Log, suspected rangeset.Set, missingErr error) ([]object, error) {
+	if missingErr != nil {
+		suspected = nil
+	}
+	return r.listCurrentObjects(log, suspected)
 }
 
 // findWitness returns an object that holds a part of ranges, if possible a pack with a record, or nil.
@@ -97,7 +105,7 @@ func collectHoldings(objects []object) (holdings protocol.MirrorHoldings) {
 // if the keys suffice for its generation, and checks that the other objects are readable, as far as they are needed.
 func (r *Reader) VerifyHoldings(log Log, length uint64) (protocol.MirrorHoldings, error) {
 	for attempt := 1; ; attempt++ {
-		listed, err := r.listObjects(log, true)
+		listed, err := r.listCurrentObjects(log, nil)
 		if err == nil {
 			err = r.verifyObjects(r.applyDamage(listed), length)
 		}
@@ -166,7 +174,7 @@ func (r *Reader) verifyObjects(objects []object, length uint64) error {
 
 // ListPacks returns the first packs that overlap ranges and can be copied whole.
 func (r *Reader) ListPacks(log Log, ranges rangeset.Set) (protocol.PackListResponse, error) {
-	objects, err := r.listObjects(log, false)
+	objects, err := r.listObjects(log)
 	var packs []protocol.FileLocation
 	for _, listed := range r.applyDamage(objects) {
 		if listed.hasRecord && listed.held.Contains(listed.Range) && slices.ContainsFunc(ranges, listed.Range.Overlaps) {
@@ -183,7 +191,7 @@ func (r *Reader) ListPacks(log Log, ranges rangeset.Set) (protocol.PackListRespo
 
 // ListRecords returns the records that a salvaged range has of the batches in a prefix of bounds.
 func (r *Reader) ListRecords(log Log, bounds rangeset.Range) (protocol.RecordList, error) {
-	objects, err := r.listObjects(log, false)
+	objects, err := r.listObjects(log)
 	if err != nil {
 		return protocol.RecordList{}, err
 	}

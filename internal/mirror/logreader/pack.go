@@ -142,7 +142,7 @@ func (r *Reader) usePack(entry object, read func(*openPack) error) (affected ran
 
 // ReadPack returns blocks of the file of the pack with packRange, merged from the mirror's copies. The caller releases them.
 func (r *Reader) ReadPack(log Log, packRange, blocks rangeset.Range) (*buffer.Buffer, error) {
-	objects, err := r.listObjects(log, false)
+	objects, err := r.listObjects(log)
 	if err != nil {
 		return nil, err
 	}

@@ -33,10 +33,15 @@ func (r *Reader) ReadLog(log Log, bounds rangeset.Range, needsProof bool) (data 
 	var objects []object
 	var intact rangeset.Set
 	for attempt := range maxListingAttempts {
-		if objects, err = r.listObjects(log, attempt > 0); err != nil {
+		if attempt == 0 {
+			objects, err = r.listObjects(log)
+		} else {
+			objects, err = r.listAgain(log, rangeset.Set{bounds}, err)
+		}
+		if err != nil {
 			break
 		}
-		objects = slices.DeleteFunc(slices.Clone(objects), func(candidate object) bool { return !candidate.usable.Overlaps(bounds) })
+		objects = selectOverlapping(objects, bounds)
 		supplied, intact, err = r.readObjects(r.applyDamage(objects), bounds, data.Bytes)
 		if !errors.Is(err, protocol.NotFound) && (err != nil || attempt > 0 || intact.Contains(bounds) || supplied.Contains(bounds) && !needsProof) {
 			break
@@ -55,12 +60,21 @@ func (r *Reader) ReadLog(log Log, bounds rangeset.Range, needsProof bool) (data 
 	return data, supplied, nil
 }
 
+func selectOverlapping(objects []object, bounds rangeset.Range) (selected []object) {
+	for index := range objects {
+		if objects[index].usable.Overlaps(bounds) {
+			selected = append(selected, objects[index])
+		}
+	}
+	return selected
+}
+
 // ReadAll reads what the objects of log have of ranges, and fails unless it is proven that the mirror lacks the rest.
 func (r *Reader) ReadAll(log Log, ranges rangeset.Set) error {
 	if len(ranges) == 0 {
 		return nil
 	}
-	objects, err := r.listObjects(log, true)
+	objects, err := r.listCurrentObjects(log, nil)
 	if err != nil {
 		return err
 	}

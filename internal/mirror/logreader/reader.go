@@ -61,7 +61,9 @@ type listing struct {
 	objects  []object
 	number   uint64
 	endTime  time.Time
-	lifetime time.Duration
+	duration time.Duration
+	// suspected were requested before objects were listed, and nextSuspected since.
+	suspected, nextSuspected rangeset.Set
 }
 
 // object is a chunk, a pack or a salvaged range.
@@ -82,14 +84,30 @@ func New(config Config) *Reader {
 	return &Reader{Config: config, listings: map[Log]*listing{}, damage: map[layout.Key]objectDamage{}}
 }
 
-// listObjects returns the objects of log in the order of preference, without their damage. If mustBeCurrent, their
-// listing starts after the call. The caller must not modify the result.
-func (r *Reader) listObjects(log Log, mustBeCurrent bool) ([]object, error) {
+// listObjects returns the objects of log in the order of preference, without their damage. The listing may
+// be an earlier one. The caller must not modify the result.
+func (r *Reader) listObjects(log Log) ([]object, error) {
+	return r.loadListing(log, nil, func(*listing) bool { return true })
+}
+
+// listCurrentObjects is listObjects with a listing that starts after the call, or after an earlier one for all of suspected
+// if it has been slow. The caller of that has timed out, and no server could supply those ranges to an upload since.
+func (r *Reader) listCurrentObjects(log Log, suspected rangeset.Set) ([]object, error) {
+	return r.loadListing(log, suspected, func(cached *listing) bool {
+		return len(suspected) > 0 && cached.duration > retryDuration && len(suspected.Subtract(cached.suspected)) == 0
+	})
+}
+
+// loadListing uses an earlier listing within its lifetime if isReusable, which it calls with the mutex.
+func (r *Reader) loadListing(log Log, suspected rangeset.Set, isReusable func(*listing) bool) ([]object, error) {
 	cached, earlierCount := r.findListing(log)
 	findObjects := func() (objects []object, isUsable bool) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		isUsable = cached.number > earlierCount || !mustBeCurrent && r.Runtime.Now().Sub(cached.endTime).Abs() < cached.lifetime
+		lifetime := max(listingLifetime, listingLifetimeFactor*cached.duration)
+		isUsable = cached.number > earlierCount || cached.number > 0 && r.Runtime.Now().Sub(cached.endTime).Abs() < lifetime && isReusable(cached)
+		// A reuse counts too, so that the requests of one command do not displace each other.
+		cached.nextSuspected = cached.nextSuspected.Union(suspected)
 		return cached.objects, isUsable
 	}
 	if objects, isUsable := findObjects(); isUsable {
@@ -100,6 +118,9 @@ func (r *Reader) listObjects(log Log, mustBeCurrent bool) ([]object, error) {
 	if objects, isUsable := findObjects(); isUsable {
 		return objects, nil
 	}
+	r.mutex.Lock()
+	suspected, cached.nextSuspected = cached.nextSuspected, nil
+	r.mutex.Unlock()
 	number, startTime := r.listingCount.Add(1), r.Runtime.Now()
 	objects, err := r.listStore(log)
 	if err != nil {
@@ -107,8 +128,8 @@ func (r *Reader) listObjects(log Log, mustBeCurrent bool) ([]object, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	cached.objects, cached.number, cached.endTime = objects, number, r.Runtime.Now()
-	cached.lifetime = max(listingLifetime, listingLifetimeFactor*cached.endTime.Sub(startTime))
+	cached.objects, cached.number, cached.endTime, cached.suspected = objects, number, r.Runtime.Now(), suspected
+	cached.duration = cached.endTime.Sub(startTime)
 	return objects, nil
 }
 

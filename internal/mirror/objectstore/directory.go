@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,6 +25,7 @@ const (
 	transferBytes = 1 << 20
 	// syncIntervalBytes keeps each sync of a large file far below progressTimeout.
 	syncIntervalBytes = 64 << 20
+	listingBatchSize  = 4096
 )
 
 // Directory is a Store with one file per object.
@@ -231,21 +233,41 @@ func (d *Directory) listEntries(directory string) ([]fs.DirEntry, error) {
 	return entries, nil
 }
 
-// List implements Store.
+// List implements Store. It holds only listingBatchSize entries of each directory at a time.
 func (d *Directory) List(ctx context.Context, directory string, visit func(Object)) error {
-	entries, err := d.listEntries(directory)
-	for _, entry := range entries {
-		key := path.Join(directory, entry.Name())
-		switch {
-		case err != nil || ctx.Err() != nil:
-			return errors.Join(err, ctx.Err())
-		case entry.IsDir():
-			err = d.List(ctx, key+"/", visit)
-		case !strings.HasSuffix(key, filesystem.TemporarySuffix):
-			err = d.visitFile(key, visit)
+	opened, err := filesystem.OpenDetached(d.detacher.RunCall, func() (*os.File, error) { return os.Open(d.locate(directory)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.checkRoot()
+	} else if err != nil {
+		return d.classifyError(err)
+	}
+	defer func() { _ = filesystem.RunDetached(d.detacher, opened.Close) }() // Nothing was written.
+	for {
+		var entries []fs.DirEntry
+		if err := filesystem.RunDetached(d.detacher, func() (err error) {
+			entries, err = opened.ReadDir(listingBatchSize)
+			return err
+		}); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return d.classifyError(err)
+		}
+		slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+		for _, entry := range entries {
+			key := path.Join(directory, entry.Name())
+			switch {
+			case ctx.Err() != nil:
+				err = ctx.Err()
+			case entry.IsDir():
+				err = d.List(ctx, key+"/", visit)
+			case !strings.HasSuffix(key, filesystem.TemporarySuffix):
+				err = d.visitFile(key, visit)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
-	return err
 }
 
 func (d *Directory) visitFile(key string, visit func(Object)) error {

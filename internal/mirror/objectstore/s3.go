@@ -219,12 +219,12 @@ func (s *S3) Get(ctx context.Context, key string, offset, lengthBytes int64) (io
 	} else if offset > 0 {
 		_ = options.SetRange(offset, 0) // This means up to the end.
 	}
-	body, _, header, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, options)
+	body, object, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, options)
 	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return http.NoBody, nil
 	}
-	// The bytes from another offset would look like damage.
-	if err == nil && offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+	// Size is that of the response. The bytes from another offset would look like damage.
+	if err == nil && lengthBytes > 0 && object.Size > lengthBytes {
 		_ = body.Close() // Nothing was written.
 		return nil, protocol.Errorf(protocol.Unavailable, "store %s, or a proxy before it, ignores the Range header of a request for %s", s, key)
 	}

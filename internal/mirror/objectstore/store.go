@@ -31,7 +31,7 @@ type Store interface {
 	Put(ctx context.Context, key string, content io.Reader) error
 	// Get returns the bytes from offset on, bypassing every cache of this host. lengthBytes bounds them unless it is 0.
 	Get(ctx context.Context, key string, offset, lengthBytes int64) (io.ReadCloser, error)
-	// List calls visit for each object below directory, which ends with "/".
+	// List calls visit for each object below directory, which ends with "/", in any order.
 	List(ctx context.Context, directory string, visit func(Object)) error
 	// ListDirectories returns the directories in directory, which is empty or ends with "/", in that same form.
 	ListDirectories(ctx context.Context, directory string) ([]string, error)

@@ -31,7 +31,7 @@ const (
 
 var (
 	errSilent  = errors.New("its agent does not poll this server")
-	errTimeout = errors.New("its agent has not answered in time")
+	errTimeout = errors.New("its agent has not answered in time; it finishes a long listing for the next request")
 )
 
 // Relay is safe for concurrent use. It implements repair.SalvageSource and lookup.Mirror.
