@@ -127,6 +127,9 @@ func (f *agentFlags) loadAgentConfig(env *environment) (agent.Config, error) {
 	}
 	if clientConfig.TLS != nil {
 		config.Network = platform.TLS{Client: func() *tls.Config { return clientConfig.TLS }}
+		if config.Authorities, err = security.ReadAuthorityFingerprints(f.CAFile); err != nil {
+			return agent.Config{}, protocol.Errorf(protocol.InvalidArgument, "--ca-file: %v", err)
+		}
 	}
 	if config.Store, config.Keys, err = f.openStore(); err != nil {
 		return agent.Config{}, err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -113,6 +114,9 @@ func (c *mirrorRestoreCommand) restoreSite(env *environment, _ *admin.Session, r
 	}
 	if !inventory.IsInsecure {
 		if site.AuthorityTime, err = security.ReadAuthorityTime(c.directory().OperatorDirectory()); err != nil {
+			return nil, err
+		}
+		if site.Authorities, err = security.ReadAuthorityFingerprints(filepath.Join(c.directory().OperatorDirectory(), security.CAFileName)); err != nil {
 			return nil, err
 		}
 	}

@@ -146,6 +146,6 @@ var _ = registerMutants([]mutant{
 		{"ops/admin/restoresite.go", "snapshot.checkAllStopped(oldServers)", "snapshot.checkAllStopped(nil)"},
 	}},
 	{"R28", "A site keeps the old authority", restoreDecisionTest, []edit{
-		{"ops/admin/restoresite.go", "authorityTime.Before(latest.Time)", "latest.Time.IsZero()"},
+		{"ops/admin/restoresite.go", "target.AuthorityTime.Before(latest.Time)", "latest.Time.IsZero()"},
 	}},
 })

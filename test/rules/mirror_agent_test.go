@@ -45,8 +45,10 @@ type mirrorScript struct {
 	*script
 	store     *storetest.MemoryStore
 	agentKeys repository.Keys
-	agentHost *network.Host
-	agent     *scheduler.Process
+	// authorities are those that the agent trusts.
+	authorities []string
+	agentHost   *network.Host
+	agent       *scheduler.Process
 	// warnings are those of the restores.
 	warnings []error
 }
@@ -76,7 +78,7 @@ func (s *mirrorScript) waitForMap() {
 
 func (s *mirrorScript) newAgentConfig(process *scheduler.Process) agent.Config {
 	config := agent.Config{
-		Name: cluster.DefaultMirrorAgent, Store: s.store, Keys: s.agentKeys, Runtime: process, Network: s.agentHost.Attach(process),
+		Name: cluster.DefaultMirrorAgent, Store: s.store, Keys: s.agentKeys, Authorities: s.authorities, Runtime: process, Network: s.agentHost.Attach(process),
 		Logger: slog.New(slog.NewTextHandler(&s.serverLog, nil)).With("machine", "agent"),
 	}
 	for _, m := range s.machines {

@@ -285,3 +285,38 @@ func TestWaiverOutlastsASlowListing(t *testing.T) {
 		s.sendRead(mirrored).expectData("mirrored blob")
 	})
 }
+
+func TestR28SiteNeedsAnotherAuthorityWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		s.authorities = []string{"0a"}
+		s.mirrorEverything()
+		epochTime := s.readLatestProjection().Time
+		restore, site := s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)}
+		// The second pass starts from the generation of the first restore.
+		for range 2 {
+			site.Authorities, site.AuthorityTime = []string{"0b", "0a"}, epochTime.Add(time.Hour)
+			s.expectSiteRefusal(restore, site, "rotate-authority")
+			site.Authorities, site.AuthorityTime = []string{"0b"}, epochTime.Add(-time.Hour)
+			_, err := admin.RestoreSite(context.Background(), restore, site)
+			s.requireNoError(err)
+		}
+	})
+}
+
+func TestCheckpointFromAClockThatWasAheadIsSuperseded(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		for _, offset := range []time.Duration{24 * time.Hour, 0} {
+			s.startAgent()
+			s.agent.ClockOffset = offset
+			s.appendBlob("blob")
+			s.sleep(observationDuration)
+			s.stopAgent()
+		}
+		expected := "checkpoint is from " + s.control.Now().UTC().Format(time.DateOnly)
+		if effects := strings.Join(s.restoreSite(true).Effects, "\n"); !strings.Contains(effects, expected) {
+			s.Fatalf("effects = %s, expected %q", effects, expected)
+		}
+	})
+}

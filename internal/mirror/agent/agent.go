@@ -45,8 +45,10 @@ type Config struct {
 	ClusterID string
 	Endpoints []string
 	Token     string
-	Store     objectstore.Store
-	Keys      repository.Keys
+	// Authorities are the fingerprints of those that Network trusts. A restore of the site needs others.
+	Authorities []string
+	Store       objectstore.Store
+	Keys        repository.Keys
 	// MaxBytesPerSecond bounds the reads from all servers. Zero means no limit.
 	MaxBytesPerSecond uint64
 	// AuditInterval is the time between two listings of the store. Zero means a day.
@@ -147,6 +149,8 @@ type session struct {
 	// storedMapVersion and storedLists have been read back.
 	storedMapVersion uint64
 	storedLists      map[string]bool
+	// unstoredAuthorities precede the next map.
+	unstoredAuthorities []string
 	// polledAddresses have a task that runs runTaskPolls.
 	polledAddresses map[string]bool
 	// rollback, once set, stops all uploads: the mirror has committed data that the cluster lacks.

@@ -93,11 +93,14 @@ func (s *session) storeCheckpoint(checkpoint layout.Checkpoint) error {
 		return err
 	}
 	key := s.newKey(layout.Key{Kind: layout.KindCheckpoint, Number: uint64(checkpoint.Time.UnixMilli())})
+	// An earlier one may be from a clock that was ahead.
+	for _, entry := range earlier {
+		key.Number = max(key.Number, entry.Number+1)
+	}
 	if err := s.repository.WriteJSON(ctx, key, checkpoint); err != nil {
 		return err
 	}
-	// Of two agents, neither deletes a checkpoint with a later time than its own, so the last one stays.
-	earlier = slices.DeleteFunc(earlier, func(entry repository.Entry) bool { return entry.Number >= key.Number })
+	// Of two agents, neither deletes a checkpoint with a higher number than its own, so the last one stays.
 	slices.SortStableFunc(earlier, func(a, b repository.Entry) int { return cmp.Compare(b.Number, a.Number) })
 	for _, entry := range earlier[min(len(earlier), keptCheckpointCount-1):] {
 		if err := s.repository.Delete(ctx, entry.Key); err != nil {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
@@ -13,7 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// loadMetadata finds out whether the store has the current map and its revocation lists.
+// loadMetadata finds out whether the store has the current map, its revocation lists and the authorities.
 func (s *session) loadMetadata(ctx context.Context) error {
 	if err := s.repository.CheckCurrent(ctx); err != nil {
 		return err
@@ -31,6 +32,12 @@ func (s *session) loadMetadata(ctx context.Context) error {
 		}
 		lists[entry.Name] = lists[entry.Name] || err == nil
 	}
+	var authorities []string
+	if len(s.Authorities) > 0 {
+		if authorities, err = s.repository.ListAuthorities(ctx, false); err != nil {
+			return err
+		}
+	}
 	stored, listedVersion, err := s.repository.ReadLatestMap(ctx)
 	if err != nil {
 		return err
@@ -42,6 +49,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	s.withMutex(func() {
 		s.storedLists, s.storedMapVersion = lists, 0
 		s.listedMap, s.listedMapVersion = stored, listedVersion
+		s.unstoredAuthorities = slices.DeleteFunc(slices.Clone(s.Authorities), func(fingerprint string) bool { return slices.Contains(authorities, fingerprint) })
 		if isStored {
 			s.storedMapVersion = m.Version
 		}
@@ -114,7 +122,7 @@ func (s *session) storeMap(version uint64) error {
 	isStored := func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.storedMapVersion >= version
+		return s.storedMapVersion >= version && len(s.unstoredAuthorities) == 0
 	}
 	if isStored() {
 		return nil
@@ -123,6 +131,9 @@ func (s *session) storeMap(version uint64) error {
 	defer s.mapLock.Release()
 	if isStored() {
 		return nil
+	}
+	if err := s.storeAuthorities(); err != nil {
+		return err
 	}
 	m := s.getMap()
 	for _, name := range m.RevocationLists {
@@ -139,6 +150,18 @@ func (s *session) storeMap(version uint64) error {
 		return err
 	}
 	s.withMutex(func() { s.storedMapVersion = m.Version })
+	return nil
+}
+
+func (s *session) storeAuthorities() error {
+	var unstored []string
+	s.withMutex(func() { unstored = s.unstoredAuthorities })
+	for _, fingerprint := range unstored {
+		if err := s.writeObject(layout.Key{Kind: layout.KindAuthority, Name: fingerprint}, nil); err != nil {
+			return err
+		}
+	}
+	s.withMutex(func() { s.unstoredAuthorities = nil })
 	return nil
 }
 

@@ -41,6 +41,8 @@ type Verification struct {
 // Verify compares the mirror of every chain with its history, and uploads what is missing or damaged. It reads all metadata and chunks.
 // It sends the servers no report, so it may run beside the agents. The results may accompany an error.
 func Verify(ctx context.Context, config Config, request Verification) ([]ChainResult, error) {
+	// The agents may be of v0.6, and then record no later authority.
+	config.Authorities = nil
 	servers := newServerPool(config)
 	defer servers.close()
 	m, err := servers.discoverMap(ctx)

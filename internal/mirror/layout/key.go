@@ -55,10 +55,12 @@ const (
 	KindGeneration  Kind = "generation"
 	KindMap         Kind = "maps"
 	KindRevocations Kind = "revocations"
-	KindCheckpoint  Kind = "checkpoints"
-	KindProjection  Kind = "projections"
-	KindChunk       Kind = "chunks"
-	KindPack        Kind = "packs"
+	// KindAuthority records, by its key alone, a certificate authority that an agent has trusted.
+	KindAuthority  Kind = "authorities"
+	KindCheckpoint Kind = "checkpoints"
+	KindProjection Kind = "projections"
+	KindChunk      Kind = "chunks"
+	KindPack       Kind = "packs"
 	// KindSalvaged holds damaged batches that were declared lost, for the sake of their intact records.
 	KindSalvaged Kind = "salvaged"
 	// These two record that the pack with the same log, range and attempt was read back. It has only
@@ -79,10 +81,10 @@ func (k Kind) IsInherited() bool {
 // Key names an object within its Root. The fields that its Kind does not use are zero.
 type Key struct {
 	Kind Kind
-	// Number is the sequence of a generation record, the version of a map, the Unix milliseconds of a checkpoint, the
+	// Number is the sequence of a generation record, the version of a map, the order of a checkpoint, the
 	// attempt of the object that a DamageRecord describes, or the encrypted size of the pack of another record.
 	Number uint64
-	// Name is that of a revocation list.
+	// Name is that of a revocation list, or the fingerprint of an authority.
 	Name  string
 	Chain uint32
 	Log   cluster.EpochID
@@ -123,7 +125,7 @@ func (k Key) String() string {
 	switch k.Kind {
 	case KindGeneration, KindMap, KindCheckpoint:
 		return fmt.Sprintf("%s/%016x.%016x", k.Kind, k.Number, k.Attempt)
-	case KindRevocations:
+	case KindRevocations, KindAuthority:
 		return fmt.Sprintf("%s/%s.%016x", k.Kind, k.Name, k.Attempt)
 	case KindProjection:
 		return fmt.Sprintf("%s%08x-%016x.%016x", k.Kind.ChainPrefix(k.Chain), k.Log.Number, k.Log.Checksum, k.Attempt)
@@ -148,7 +150,7 @@ func ParseKey(text string) (key Key, isValid bool) {
 	switch key.Kind {
 	case KindGeneration, KindMap, KindCheckpoint:
 		key.Number, isValid = values[0], true
-	case KindRevocations:
+	case KindRevocations, KindAuthority:
 		key.Name, isValid = fields[1], strings.Trim(fields[1], "0123456789abcdef") == ""
 	case KindProjection, KindChunk, KindPack, KindSalvaged, KindVerified, KindIncomplete, KindDamaged, KindAbandoned:
 		key.Chain, key.Log = uint32(values[0]), cluster.EpochID{Number: values[1], Checksum: values[2]}

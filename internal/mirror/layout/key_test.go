@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-var allKinds = []Kind{KindGeneration, KindMap, KindRevocations, KindCheckpoint, KindProjection, KindChunk, KindPack, KindVerified, KindIncomplete, KindDamaged, KindAbandoned}
+var allKinds = []Kind{KindGeneration, KindMap, KindRevocations, KindAuthority, KindCheckpoint, KindProjection, KindChunk, KindPack, KindVerified, KindIncomplete, KindDamaged, KindAbandoned}
 
 func drawKey(random *rand.Rand) Key {
 	drawNumber := func() uint64 { return random.Uint64() >> random.IntN(64) }
@@ -20,7 +20,7 @@ func drawKey(random *rand.Rand) Key {
 	case KindGeneration, KindMap, KindCheckpoint:
 		key.Number = drawNumber()
 		return key
-	case KindRevocations:
+	case KindRevocations, KindAuthority:
 		key.Name = fmt.Sprintf("%016x%016x", drawNumber(), drawNumber())
 		return key
 	case KindVerified, KindIncomplete, KindDamaged, KindAbandoned:

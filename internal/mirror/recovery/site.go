@@ -29,6 +29,8 @@ type Site struct {
 	Omissions []string
 	// HasRun is false if the generation is that of a restore whose servers have mirrored no epoch.
 	HasRun bool
+	// Authorities are the fingerprints of those that the old site has trusted. Agents of v0.6 record none.
+	Authorities []string
 
 	// limits end the cut logs at their final seals.
 	limits []layout.LogLimit
@@ -72,6 +74,9 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 		site.Histories, site.holdings = append(site.Histories, history), append(site.holdings, holdings)
 	}
 	if site.Checkpoint, err = i.readCheckpoint(site.Histories); err != nil {
+		return nil, err
+	}
+	if site.Authorities, err = i.repository.ListAuthorities(i.ctx, !site.HasRun); err != nil {
 		return nil, err
 	}
 	for chainID, history := range site.Histories {

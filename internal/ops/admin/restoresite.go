@@ -18,7 +18,8 @@ type Site struct {
 	ClusterID string
 	// Servers are not running yet. One with the name of an old server takes its place.
 	Servers []cluster.Server
-	// AuthorityTime is when the oldest authority that the site trusts was created. It is zero without TLS.
+	// Authorities are the fingerprints of those that the site trusts, and AuthorityTime is when the oldest was created. Both are zero without TLS.
+	Authorities   []string
 	AuthorityTime time.Time
 	// Generation is zero for the latest one that has data.
 	Generation uint32
@@ -50,7 +51,7 @@ func RestoreSite(ctx context.Context, r Restore, target Site) (*Plan, error) {
 	plan.describeSite(site)
 	plan.describeAcceptedLosses(inspector)
 	site.Map.Version += skippedVersionCount
-	for _, err := range []error{snapshot.checkAllStopped(oldServers), checkAuthorityIsNew(target.AuthorityTime, site.Histories), plan.assignServers(target.Servers)} {
+	for _, err := range []error{snapshot.checkAllStopped(oldServers), checkAuthorityIsNew(target, site), plan.assignServers(target.Servers)} {
 		if err != nil && !r.IsDryRun {
 			return nil, err
 		} else if err != nil {
@@ -77,13 +78,16 @@ func describeUsedRegistry(current *cluster.Map, err error) (*Plan, error) {
 	return &Plan{Effects: []string{fmt.Sprintf("the registry holds the restored cluster map version %d; another restore needs an empty one", current.Version)}}, nil
 }
 
-// checkAuthorityIsNew refuses an authority that is older than an epoch, since the old servers may then have its certificates.
-func checkAuthorityIsNew(authorityTime time.Time, histories []*cluster.History) error {
-	for _, history := range histories {
-		if latest := history.Latest(); !authorityTime.IsZero() && authorityTime.Before(latest.Time) {
-			return refusef("the deployment trusts an authority from %s, before epoch %d of chain %d, so an old server could join the new site: "+
-				"run `chainstore admin rotate-authority` with `start --keep-tokens`, `switch` and `finish`, and restart the registry with its new files",
-				authorityTime.UTC().Format(time.RFC3339), latest.Epoch, latest.Chain)
+// checkAuthorityIsNew refuses an authority whose certificates the old servers may have. Only
+// if the mirror names none, as one of v0.6, the clocks decide: it must be newer than every epoch.
+func checkAuthorityIsNew(target Site, site *recovery.Site) error {
+	const advice = "so an old server could join the new site: run `chainstore admin rotate-authority` with `start --keep-tokens`, `switch` and `finish`, and restart the registry with its new files"
+	if slices.ContainsFunc(target.Authorities, func(fingerprint string) bool { return slices.Contains(site.Authorities, fingerprint) }) {
+		return refusef("the deployment trusts an authority that the old site has trusted, %s", advice)
+	}
+	for _, history := range site.Histories {
+		if latest := history.Latest(); len(site.Authorities) == 0 && !target.AuthorityTime.IsZero() && target.AuthorityTime.Before(latest.Time) {
+			return refusef("the deployment trusts an authority from %s, before epoch %d of chain %d, %s", target.AuthorityTime.UTC().Format(time.RFC3339), latest.Epoch, latest.Chain, advice)
 		}
 	}
 	return nil
