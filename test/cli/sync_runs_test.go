@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -25,6 +26,7 @@ func TestSyncRuns(t *testing.T) {
 		"deleted after it is stored":      testDeletedStoredRun,
 		"mapped write":                    testMappedWriteInStoredRun,
 		"descriptor limit":                testRunsShareDescriptorLimit,
+		"settling runs keep no slot":      testSettlingRunsKeepNoSlot,
 		"bad flags":                       testBadRunsFlags,
 	})
 }
@@ -246,4 +248,22 @@ func testRunsShareDescriptorLimit(s *shell) {
 	pass.Path, pass.Err = exec.LookPath("sh")
 	pass.Args = append([]string{"sh", "-c", `ulimit -n 256 && exec "$@"`, "sh"}, pass.Args...)
 	pass.requireSuccess()
+}
+
+// The last run has no marker, so it is reported at once, if it gets the slot.
+func testSettlingRunsKeepNoSlot(s *shell) {
+	s.writeFiles(map[string]string{"root/a/done": "", "root/b/done": "", "root/c/data": ""})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("root/c"), time.Time{}, time.Now().Add(time.Hour)))
+	var outcomes []string
+	config := ingest.RunsConfig{Pattern: "*", ParallelCount: 1, OnRunResult: func(result ingest.RunResult) {
+		outcomes = append(outcomes, fmt.Sprint(result.Path, " ", result.Status))
+		if result.Path == "c" {
+			s.writeFiles(map[string]string{"root/b/late": ""})
+		}
+	}}
+	config.SyncConfig = ingest.SyncConfig{Marker: "done", SettleTime: 2 * time.Second, Config: s.newIngestConfig("settling", func(ingest.FileResult) {})}
+	config.Directory = s.resolvePath("root")
+	checkContains(s, fmt.Sprint(ingest.SyncRuns(s.Context(), config)), "2 of 3 runs")
+	checkEqual(s, "first outcome", outcomes[0], "c waiting")
+	checkEqual(s, "paths", s.listPaths("settling"), "a/.sync-run a/done")
 }

@@ -3,6 +3,7 @@ package ingest
 // This file decides when a run with a marker is complete.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type markerGate struct {
 	files                     fingerprintSet
 	quietStart, nextCheckTime time.Time
 	flushTime                 time.Time
+	// resumedQuietStart is the quietStart of the suspended pass that this one continues, or zero.
+	resumedQuietStart time.Time
 	// contents is the result of listContents at quietStart.
 	contents fingerprintSet
 	// obstacle says why the gate is closed.
@@ -128,6 +131,7 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		g.close(err, time.Now().Add(pause))
 		return nil
 	}
+	g.resume(files)
 	isChanged := g.files == nil || !maps.Equal(files, g.files)
 	if !isChanged && len(g.contents) > 0 && start.Sub(g.quietStart) >= g.config.SettleTime {
 		isChanged = !maps.Equal(g.listContents(ctx), g.contents)
@@ -167,7 +171,11 @@ func (g *markerGate) flush() {
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
 func (g *markerGate) waitUntilSettled(ctx context.Context) (files fingerprintSet, err error) {
-	for quietStart := g.quietStart; files == nil && g.quietStart.Equal(quietStart) && errors.Is(g.obstacle, errTreeNotSettled); {
+	quietStart := cmp.Or(g.resumedQuietStart, g.quietStart)
+	for files == nil && g.quietStart.Equal(quietStart) && errors.Is(g.obstacle, errTreeNotSettled) {
+		if g.suspend() {
+			return nil, errSuspended
+		}
 		if err := sleep(ctx, time.Until(g.nextCheckTime)); err != nil {
 			return nil, err
 		}

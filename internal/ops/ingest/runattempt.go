@@ -113,6 +113,12 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	run := attempt.run
 	config := s.newRunConfig(run)
 	config.IsWatching = attempt.isWatching
+	// Only the next attempt may continue a settle time, since another may find a writer.
+	state := run.suspension
+	run.suspension, state.isSlotNeeded = suspension{}, &s.isSlotNeeded
+	if !attempt.isWatching {
+		config.suspension = &state
+	}
 	start := time.Now()
 	scan, err := scanTree(ctx, config)
 	attempt.scanDuration = time.Since(start)
@@ -138,6 +144,9 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	run.losses = losses + damage
 	run.files, run.scan, run.isStored, run.isShrinking = fingerprint{}, scan, err == nil, false
 	switch {
+	case errors.Is(err, errSuspended):
+		run.suspension = state
+		return
 	case err == nil:
 		run.files = result.storedFiles
 		attempt.hasStored = result.Status == StatusStored

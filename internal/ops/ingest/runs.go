@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -67,6 +68,7 @@ type trackedRun struct {
 	// scan is the tree at the last attempt. isStored means that result is a success, and isShrinking that files have been deleted since.
 	scan                  treeScan
 	isStored, isShrinking bool
+	suspension            suspension
 	// problems has the last reported error of each file.
 	problems map[string]string
 }
@@ -85,14 +87,17 @@ type runAttempt struct {
 	scanDuration           time.Duration
 }
 
-// runScheduler is the state of one SyncRuns. Only the task of that call uses runs, attempts, queue and nextRank.
+// runScheduler is the state of one SyncRuns. Only the task of that call uses runs, attempts, queue, resumeTime and nextRank.
 type runScheduler struct {
 	RunsConfig
 	finder   *runFinder
 	runs     map[string]*trackedRun
 	attempts map[*runAttempt]bool
 	// queue has the runs that were due at the last scan, and have got no pass since.
-	queue          []*trackedRun
+	queue        []*trackedRun
+	isSlotNeeded atomic.Bool
+	// resumeTime is zero, or the latest dueTime of a suspended run. Only a single pass uses it.
+	resumeTime     time.Time
 	nextRank       int
 	stopped        chan struct{}
 	finished       chan *runAttempt
@@ -138,6 +143,13 @@ func SyncRuns(ctx context.Context, config RunsConfig) error {
 		var scanTimer <-chan time.Time
 		if passCount := s.startPasses(ctx); s.IsWatching {
 			scanTimer = time.After(time.Until(nextScanTime))
+		} else if passCount == 0 && !s.resumeTime.IsZero() {
+			if err := sleep(ctx, time.Until(s.resumeTime)); err != nil {
+				return err
+			}
+			s.resumeTime = time.Time{}
+			s.queuePasses()
+			continue
 		} else if passCount == 0 {
 			if err := s.checkRunResults(); err != nil {
 				return err
@@ -270,7 +282,7 @@ func (s *runScheduler) startWatchers(ctx context.Context) {
 func (s *runScheduler) queuePasses() {
 	s.queue = nil
 	for _, run := range s.runs {
-		if run.isDue() && !run.isAwaitingMarker {
+		if run.isDue() && !run.isAwaitingMarker && (s.IsWatching || run.result.Status == "") {
 			s.queue = append(s.queue, run)
 		}
 	}
@@ -285,6 +297,7 @@ func (s *runScheduler) startPasses(ctx context.Context) (passCount int) {
 			passCount++
 		}
 	}
+	s.isSlotNeeded.Store(passCount+len(s.queue) > s.ParallelCount)
 	for ; len(s.queue) > 0 && passCount < s.ParallelCount; passCount++ {
 		s.startAttempt(ctx, s.queue[0], false)
 		s.queue = s.queue[1:]
@@ -330,6 +343,13 @@ func (s *runScheduler) finishAttempt(attempt *runAttempt) error {
 	run, result := attempt.run, attempt.result
 	delete(s.attempts, attempt)
 	run.attempt, run.isAwaitingMarker = nil, attempt.isWatching
+	if quietStart := run.suspension.quietStart; !quietStart.IsZero() {
+		run.dueTime = quietStart.Add(s.SettleTime)
+		if run.dueTime.After(s.resumeTime) {
+			s.resumeTime = run.dueTime
+		}
+		return nil
+	}
 	if isTokenError(result.Err) {
 		return result.Err
 	}

@@ -43,6 +43,8 @@ type SyncConfig struct {
 
 	// endsIfDeleted makes a watching Sync fail once its directory is deleted, instead of waiting for another at its path.
 	endsIfDeleted bool
+	// suspension, unless nil, lets a single pass end with errSuspended instead of waiting for the settle time.
+	suspension *suspension
 }
 
 // syncer is the state of one Sync.
