@@ -42,7 +42,7 @@ func readBlob(env *environment, path string, flags sourceFlags) ([]byte, error) 
 	source := env.stdin
 	description := "stdin"
 	if path != standardStream {
-		file, err := transfer.OpenSource(path)
+		file, err := transfer.OpenSourceUntilCanceled(env.ctx, path)
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/client/timerange"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
@@ -60,20 +61,22 @@ func readOptionalFlag(name string, value *string) (string, error) {
 
 // withClient calls run with a new client and closes the client afterwards.
 func (f *clientFlags) withClient(run func(store *client.Client) error) error {
+	return f.withClientAndPrincipal(func(store *client.Client, _ access.Principal) error { return run(store) })
+}
+
+// withClientAndPrincipal also passes the unverified claims of the token, which are zero without one.
+func (f *clientFlags) withClientAndPrincipal(run func(*client.Client, access.Principal) error) error {
 	config, err := f.loadConfig()
 	if err != nil {
 		return err
 	}
-	return withConfiguredClient(config, run)
-}
-
-func withConfiguredClient(config client.Config, run func(store *client.Client) error) error {
 	store, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return run(store)
+	claims, _ := security.ParseClaims(config.Token) // It fails only without a token.
+	return run(store, access.Principal{Role: claims.Role, Scopes: claims.ListScopes()})
 }
 
 // timeFlags select by the time of storing.

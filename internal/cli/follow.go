@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/client/timerange"
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -45,7 +46,10 @@ func (c *listCommand) followObjects(env *environment, times timerange.Range) err
 	}
 	defer release()
 	return output.run(ctx, env.stdin, func(ctx context.Context) error {
-		err := c.withClient(func(store *client.Client) error {
+		err := c.withClientAndPrincipal(func(store *client.Client, principal access.Principal) error {
+			if err := c.narrowToScope(ctx, store, principal); err != nil {
+				return err
+			}
 			return c.printEvents(store.WatchObjects(ctx, c.NamePrefix, client.WatchConfig{Start: &position, OnOutage: env.warnOfOutage}), output, &position, func(object client.Object) bool {
 				return (object.IsUnreadable || times.Contains(object.Time)) && filter.SelectsPath(c.cutDirectory(object.Name))
 			})

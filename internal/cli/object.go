@@ -2,9 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +17,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
-	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 type objectCommands struct {
@@ -31,15 +33,10 @@ type transferFlags struct {
 
 // withPlainCopier calls run with a copier that prints its failures and warnings to messages.
 func (f *clientFlags) withPlainCopier(messages io.Writer, run func(*transfer.Copier) error) error {
-	config, err := f.loadConfig()
-	if err != nil {
-		return err
-	}
-	claims, _ := security.ParseClaims(config.Token) // It fails only without a token, which has no scopes.
-	return withConfiguredClient(config, func(store *client.Client) error {
+	return f.withClientAndPrincipal(func(store *client.Client, principal access.Principal) error {
 		return run(&transfer.Copier{
 			Client:    store,
-			Principal: access.Principal{Role: claims.Role, Scopes: claims.ListScopes()},
+			Principal: principal,
 			OnFailure: func(err error) { fmt.Fprintln(messages, formatError(err)) },
 			OnWarning: func(err error) { fmt.Fprintln(messages, "warning:", err) },
 		})
@@ -160,13 +157,31 @@ func (c *listCommand) Run(env *environment) error {
 		return c.followObjects(env, times)
 	}
 	selection := client.StoredBetween(times.Since, times.Until)
-	return c.withClient(func(store *client.Client) error {
+	return c.withClientAndPrincipal(func(store *client.Client, principal access.Principal) error {
 		if c.SHA256Sum {
 			return c.printChecksums(env, store, selection)
+		}
+		if err := c.narrowToScope(env.ctx, store, principal); err != nil {
+			return err
 		}
 		objects := warnIfEmpty(env, c.listObjects(env, store, c.NamePrefix, selection), c.describeNoObjects(c.NamePrefix))
 		return printListing(env, c.JSON, objects, formatObject)
 	})
+}
+
+// narrowToScope takes a NamePrefix that is a scope of the token for that directory, since "lab1" would also match "lab10".
+// The listing of the directory would omit an object of that name, so the servers' refusal then stands.
+func (c *listCommand) narrowToScope(ctx context.Context, store *client.Client, principal access.Principal) error {
+	if !slices.Contains(principal.Scopes, c.NamePrefix) {
+		return nil
+	}
+	_, err := store.StatObject(ctx, c.NamePrefix)
+	// A follower outlasts an outage at its start.
+	if errors.Is(err, client.ErrNotFound) || c.Follow && transfer.IsOutage(err) {
+		c.NamePrefix += "/"
+		return nil
+	}
+	return err
 }
 
 func formatObject(object client.Object) string {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -22,7 +21,7 @@ type configFile string
 // BeforeResolve is kong's hook for adding a source of flag values.
 func (configFile) BeforeResolve(context *kong.Context, trace *kong.Path) error {
 	path, _ := context.FlagValue(trace.Flag).(configFile)
-	content, err := os.ReadFile(string(path))
+	content, err := textfile.ReadRaw(string(path))
 	if err != nil {
 		return fmt.Errorf("--config: %w", err)
 	}

@@ -121,6 +121,11 @@ func TestNameCheckStaysInTheScope(t *testing.T) {
 	newCommand("put run/done lab/sequencer/file").requireSuccess()
 	newCommand("sync run lab/sequencer/run --marker done --settle 0s").requireSuccess()
 	newCommand("put run/done lab/sequencer/run").requireFailure("written", "is a directory")
+	s.issueToken(access.RoleRead, "lab/sequencer")
+	for _, arguments := range [][]string{{"ls"}, {"ls", "-r"}} {
+		listing := s.newCommand(append(arguments, "lab/sequencer", "--ca-file", s.cluster.CAFile(), "--token-file", "read")...)
+		checkContains(t, listing.requireSuccess(), "lab/sequencer/file")
+	}
 	newCommand("put run/done outside").requireFailure("permission denied")
 	testutil.WaitUntilTrue(t, "a server logs the last refusal", func() (isLogged bool) {
 		for _, node := range s.cluster.Nodes() {

@@ -2,10 +2,14 @@
 package textfile
 
 import (
+	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 // Decode removes a byte order mark, and converts the UTF-16 that it may announce, as after a redirection in
@@ -18,6 +22,28 @@ func Decode(content []byte) []byte {
 
 // Read returns the decoded content of path.
 func Read(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
+	content, err := ReadRaw(path)
 	return Decode(content), err
+}
+
+// maxSizeBytes is far above any configuration. A position file is the largest.
+const maxSizeBytes = 256 << 20
+
+// ReadRaw is os.ReadFile that refuses a data file, which a mistaken path may name, before it exhausts the memory.
+func ReadRaw(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	limitBytes := int64(resources.ReadLimits().LimitClientBytes(maxSizeBytes))
+	tooLarge := fmt.Errorf("%q has more than %d bytes, expected a small text file", path, limitBytes)
+	if info, err := file.Stat(); err == nil && info.Size() > limitBytes {
+		return nil, tooLarge
+	}
+	content, err := io.ReadAll(io.LimitReader(file, limitBytes+1))
+	if int64(len(content)) > limitBytes {
+		return nil, tooLarge
+	}
+	return content, err
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -103,7 +102,7 @@ const nameRule = "expected letters, digits, '.', '_' and '-', starting with a le
 
 // ReadFile reads and validates a cluster file. Errors name the line and the value.
 func ReadFile(path string) (*File, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadRaw(path)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -38,10 +39,12 @@ func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, erro
 		directory = target
 		fileName = path.Base(name)
 	} else if err == nil && !info.Mode().IsRegular() {
-		output, err := os.OpenFile(target, os.O_WRONLY, 0)
+		output, err := openUntilCanceled(ctx, func() (*os.File, error) { return os.OpenFile(target, os.O_WRONLY, 0) })
 		if err != nil {
 			return Result{}, err
 		}
+		stop := context.AfterFunc(ctx, func() { _ = output.SetWriteDeadline(time.Now()) }) // A device may have no deadlines.
+		defer stop()
 		result, err := c.GetStream(ctx, name, output)
 		return result, errors.Join(err, output.Close())
 	}

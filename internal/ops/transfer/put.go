@@ -28,7 +28,7 @@ func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string, 
 // PutFile stores the file at path as the object name. It follows a symbolic link
 // and reads a pipe or a device to its end.
 func (c *Copier) PutFile(ctx context.Context, path, name string) (Result, error) {
-	file, err := OpenSource(path)
+	file, err := OpenSourceUntilCanceled(ctx, path)
 	if err != nil {
 		return Result{}, err
 	}

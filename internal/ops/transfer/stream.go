@@ -42,3 +42,29 @@ func NewStreamReader(ctx context.Context, input io.Reader) io.ReadCloser {
 	}()
 	return reader
 }
+
+// OpenSourceUntilCanceled is OpenSource that fails once ctx ends. Opening a FIFO waits for its other end.
+func OpenSourceUntilCanceled(ctx context.Context, path string) (*os.File, error) {
+	return openUntilCanceled(ctx, func() (*os.File, error) { return OpenSource(path) })
+}
+
+// openUntilCanceled cannot interrupt open, so it closes a file that is opened too late.
+func openUntilCanceled(ctx context.Context, open func() (*os.File, error)) (*os.File, error) {
+	var file *os.File
+	result := make(chan error)
+	go func() {
+		var err error
+		file, err = open()
+		select {
+		case result <- err:
+		case <-ctx.Done():
+			file.Close()
+		}
+	}()
+	select {
+	case err := <-result:
+		return file, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
