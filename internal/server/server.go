@@ -97,6 +97,7 @@ func New(config Config) (*Server, error) {
 	store, err := config.OpenStore(storage.Chain{
 		MayHaveImitations:   func(log cluster.EpochID) bool { return s.epochs.MayHaveImitations(log) },
 		FindCommittedLength: func(log cluster.EpochID) storage.CommittedLength { return s.repairer.FindCommittedLength(log) },
+		ListFinalLengths:    func() map[cluster.EpochID]uint64 { return s.epochs.View().History.FinalLengths() },
 		ListWaived:          func(epochNumber uint64) rangeset.Set { return s.waivers.ListEverWaived(epochNumber) },
 	})
 	if err != nil {

@@ -12,6 +12,8 @@ type Chain struct {
 	MayHaveImitations func(log cluster.EpochID) bool
 	// FindCommittedLength is called without a mutex of the store, and only by the archiver, a repair or ReadWrites.
 	FindCommittedLength func(log cluster.EpochID) CommittedLength
+	// ListFinalLengths returns the current value of the argument of Recover. It may be called before Recover has returned.
+	ListFinalLengths func() map[cluster.EpochID]uint64
 	// ListWaived returns the lost ranges of a log that were ever waived. Only Lookup and ReadCached call it, and it must take no lock.
 	ListWaived func(epochNumber uint64) rangeset.Set
 }
@@ -22,6 +24,9 @@ func (c Chain) withDefaults() Chain {
 	}
 	if c.FindCommittedLength == nil {
 		c.FindCommittedLength = func(cluster.EpochID) CommittedLength { return CommittedLength{} }
+	}
+	if c.ListFinalLengths == nil {
+		c.ListFinalLengths = func() map[cluster.EpochID]uint64 { return nil }
 	}
 	if c.ListWaived == nil {
 		c.ListWaived = func(uint64) rangeset.Set { return nil }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,6 +49,9 @@ type machine struct {
 	writesZeros bool
 	// allocatesZeros does the same as on tmpfs.
 	allocatesZeros bool
+	// badSectorPath cannot be read at badSectorOffset. They change only while no process runs.
+	badSectorPath   string
+	badSectorOffset int64
 }
 
 // runMachine runs test in virtual time on a machine whose store is not open yet.
@@ -112,6 +116,13 @@ func (f machineFileSystem) SyncDirectory(directory string) error {
 		return nil
 	}
 	return f.FileSystem.SyncDirectory(directory)
+}
+
+func (f machineFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if m := f.machine; f.path == m.badSectorPath && offset <= m.badSectorOffset && m.badSectorOffset < offset+int64(len(destination)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(destination, offset)
 }
 
 // Sync of a killed process leaves the unsynced bytes for a power loss to tear.

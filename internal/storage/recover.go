@@ -82,7 +82,7 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 	}
 	defer handle.Release()
 	return d.Reread(func(isReopening bool) {
-		completeLengths := s.finalLengths
+		completeLengths := s.collectFinalLengths()
 		// Another process may have replaced its segments without this catalog.
 		if isReopening {
 			completeLengths = nil
@@ -93,6 +93,15 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 		s.recoverDisks(handle, []*disk.Disk{d}, completeLengths)
 		s.startFileCheck(d)
 	})
+}
+
+// collectFinalLengths adds the seals that have become final since Recover. A lasting read error in
+// one of those logs then stops keeping its disk unread once repair has supplied the log, as after a restart.
+func (s *Store) collectFinalLengths() map[cluster.EpochID]uint64 {
+	lengths := map[cluster.EpochID]uint64{}
+	maps.Copy(lengths, s.finalLengths)
+	maps.Copy(lengths, s.config.Chain.ListFinalLengths())
+	return lengths
 }
 
 // AdoptFiles repeats recovery on the usable disks, for the files that have appeared or grown while the store was running.

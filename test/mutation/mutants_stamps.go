@@ -11,7 +11,7 @@ var _ = registerMutants([]mutant{
 		{"storage/extent/trim.go", "if knownEnd == endsWithOldContent {", "if last.Extent != nil {"},
 	}},
 	{"R15", "An older version of a segment keeps the old content inside its extent", testID{"internal/storage", "TestOlderVersionOfASegmentOffersNoOldContent"}, []edit{
-		{"storage/extent/trim.go", "g.Trim(end-g.Start, g.Start, mark)", "g.Trim(end-g.Start, syncedEnd, mark)"},
+		{"storage/extent/trim.go", "g.Trim(end-g.Start, g.Start, mark,", "g.Trim(end-g.Start, syncedEnd, mark,"},
 	}},
 	{"R17", "A trim truncates a concurrent repair", testID{"internal/storage", "TestTrimmingAnOlderVersionKeepsAConcurrentRepair"}, []edit{
 		{"storage/restore/overwrite.go", "err := s.config.Extents.Trim(r.view.Segment); err != nil", "err := error(nil); err != nil"},

@@ -38,6 +38,22 @@ func TestP5EpochChangesWhileRegistryWritesExceedTheCommitTimeout(t *testing.T) {
 	})
 }
 
+func TestR12SealBecomesFinalWhileRegistryWritesAreSlow(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const expectedLimit = 15 * time.Second
+		s.appendBlob("first")
+		s.killAll()
+		s.startMembers(s.listOthers(member)...)
+		s.expectPendingMembers(1, member.name)
+		s.registry.appendResponseDelay = 3 * time.Second
+		member.start()
+		s.sleep(expectedLimit)
+		s.expectPendingMembers(1)
+		s.sendWrite(s.newKeyedAppend("key", "second")).expectReceipt()
+	})
+}
+
 func TestP5OptionalChangeWaitsWhileRegistryWritesExceedTheCommitTimeout(t *testing.T) {
 	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {

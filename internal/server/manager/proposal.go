@@ -81,10 +81,13 @@ func (p *proposal) changeEpoch() error {
 	if err := p.checkOlderChains(); err != nil {
 		return err
 	}
+	checkStart := p.Runtime.Now()
 	if err := p.checkRegistryWrite(); err != nil {
 		p.recordRegistryFailure()
 		return err
 	}
+	// The chain stays sealed until the commit is answered or read back, and the read would wait for the same syncs.
+	commitTimeout := min(max(2*p.Runtime.Now().Sub(checkStart), topology.RegistryTimeout), registryWriteCheckTimeout)
 	grants := p.Handovers.PlanGrants(p.base)
 	// Grants would be mistaken for those of the lost handovers that this epoch is to stand for.
 	if p.Topology.Snapshot().Map.IsFallbackEpoch(p.chain.ID, p.base.History.Length()+1) {
@@ -114,7 +117,7 @@ func (p *proposal) changeEpoch() error {
 		Waivers: p.stateWaivers(resolution.Seals),
 		Reason:  p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
-	isCommitted, err := p.appendProjection(next, topology.RegistryTimeout)
+	isCommitted, err := p.appendProjection(next, commitTimeout)
 	if err != nil {
 		return fmt.Errorf("commit epoch %d: %w", next.Epoch, err)
 	}
@@ -147,8 +150,8 @@ func (p *proposal) checkRegistryWrite() error {
 		return nil
 	}
 	timeout := registryWriteCheckTimeout
-	if p.plan.IsOptional {
-		// A working epoch is sealed only if the registry is fast enough to answer the commit.
+	if p.plan.IsOptional && !p.plan.AdvancesSeal {
+		// An epoch that serves every request is sealed only if the registry is fast.
 		timeout = topology.RegistryTimeout
 	}
 	if _, err := p.appendProjection(p.base.Projection, timeout); err != nil {

@@ -75,6 +75,8 @@ type Plan struct {
 	Reason    string
 	// IsOptional is true if the current epoch works.
 	IsOptional bool
+	// AdvancesSeal is true if an optional change hears or excuses a member of a provisional seal. Proofs of absence wait for it.
+	AdvancesSeal bool
 	// keepsOrder is true if Members are those of the current epoch, in its order, and only neighbors are linked.
 	keepsOrder bool
 }
@@ -247,7 +249,7 @@ func (m *Monitor) findReason(state State, plan *Plan, isDeferring bool) (reason 
 			recentEpochCount++
 		}
 	}
-	plan.IsOptional = true
+	plan.IsOptional, plan.AdvancesSeal = true, m.findSealReason(state, plan) != ""
 	return m.findOptionalReason(state, plan), rank*optionalStagger + min(time.Duration(max(recentEpochCount-undelayedEpochCount, 0))*epochBackoff, maximumEpochBackoff)
 }
 
@@ -381,6 +383,26 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 			return member.Name + " finished repair"
 		}
 	}
+	if reason := m.findSealReason(state, plan); reason != "" {
+		return reason
+	}
+	if m.projection.MapVersion < state.ChainsVersion {
+		return fmt.Sprintf("cluster map version %d added a chain", state.ChainsVersion)
+	}
+	if m.projection.MapFormat < cluster.MarkFormat && state.MapFormat >= cluster.MarkFormat && len(plan.Members) >= 2 {
+		return "the upgrade is finished"
+	}
+	if state.IsWaiverDue && len(plan.Members) >= 2 {
+		return "a waiver begins or ends"
+	}
+	if state.IsHandoverDue {
+		return "names and keys pass to other chains"
+	}
+	return ""
+}
+
+// findSealReason returns how plan would advance a provisional seal, or "".
+func (m *Monitor) findSealReason(state State, plan *Plan) string {
 	for _, provisional := range state.History.ProvisionalSeals() {
 		if log := state.Chain.Gap.FindLog(provisional.Epoch); log != nil {
 			if len(plan.Members) >= 2 && (log.Length > provisional.Length || !state.Chain.IsGapOpen(log.Epoch)) {
@@ -400,18 +422,6 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 				return fmt.Sprintf("%s is accounted for in the seal of epoch %d", name, provisional.Epoch)
 			}
 		}
-	}
-	if m.projection.MapVersion < state.ChainsVersion {
-		return fmt.Sprintf("cluster map version %d added a chain", state.ChainsVersion)
-	}
-	if m.projection.MapFormat < cluster.MarkFormat && state.MapFormat >= cluster.MarkFormat && len(plan.Members) >= 2 {
-		return "the upgrade is finished"
-	}
-	if state.IsWaiverDue && len(plan.Members) >= 2 {
-		return "a waiver begins or ends"
-	}
-	if state.IsHandoverDue {
-		return "names and keys pass to other chains"
 	}
 	return ""
 }

@@ -165,7 +165,9 @@ func (s *Set) monitorDisk(d *Disk) {
 				d.Queue.AbandonCalls()
 			}
 			isFailing := d.isFailed || d.failureCount > 0
-			if isFailing && !isInUse && !isQueueHung && tickCount%probeTickCount == 0 {
+			// A task without a call in progress may be waiting for the recovery of d.
+			hasCall := d.writeCount > 0 || d.taskCount > 0 && callTickCount > 0
+			if isFailing && !hasCall && !isQueueHung && tickCount%probeTickCount == 0 {
 				s.startProbe(d)
 			}
 			isIdle = !d.isActive && !isQueueHung && !isInUse && d.readTickCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped

@@ -66,7 +66,8 @@ func (d *Disk) computeRank() (rank int) {
 	if d.isFull() {
 		rank++
 	}
-	if d.failureCount > 0 {
+	// Its extents do not count as copies while it is unread.
+	if d.failureCount > 0 || d.readErrorCount > d.catalogErrorCount {
 		rank += 2
 	}
 	return rank

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -106,7 +107,8 @@ func (t *Table) maintainExtent(e *Extent) error {
 	case !isUsable && view.Builder != nil:
 		return fmt.Errorf("disk %s of %s is not usable", view.Segment.Disk.ID, view.Segment.Path())
 	case view.Builder != nil:
-		if err := t.Trim(view.Segment); err != nil {
+		// A bad sector after the extent must not keep it from counting as a copy. Each use of the file's size trims again.
+		if err := t.Trim(view.Segment); err != nil && !errors.Is(err, segment.ErrUnreadableEnd) {
 			return err
 		}
 		if e.builder.CountWriters() >= manyWritersCount {

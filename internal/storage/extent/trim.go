@@ -84,11 +84,11 @@ func (t *Table) trimClosedSegment(g segment.Segment) error {
 			}
 		})
 		// A lasting read error inside an extent must not keep the rest of the file from being examined.
-		if err := g.Trim(end-g.Start, g.Start, mark); !disk.IsDamage(err) {
+		if err := g.Trim(end-g.Start, g.Start, mark, syncedEnd); !disk.IsDamage(err) {
 			return err
 		}
 	}
-	return g.Trim(end-g.Start, syncedEnd, mark)
+	return g.Trim(end-g.Start, syncedEnd, mark, syncedEnd)
 }
 
 // RecordFileEnd notes that the file of view, a closed extent, ends at the log offset end.

@@ -47,6 +47,8 @@ type Scanner struct {
 	Err error
 	// HasUnreadBytes is true if bytes that may exist could not be read.
 	HasUnreadBytes bool
+	// unread holds the log ranges whose read failed in an open file.
+	unread rangeset.Set
 	// absent holds the log ranges that lie beyond the end of a truncated file.
 	absent rangeset.Set
 	// Patch replaces what Peek reads from the file.
@@ -115,6 +117,8 @@ func (c *Scanner) Read(destination []byte, offset uint64) {
 		clear(destination[count:])
 		if disk.IsAbsent(err) {
 			c.absent = c.absent.Add(rangeset.Range{Start: offset + uint64(count), End: offset + uint64(len(destination))})
+		} else {
+			c.unread = c.unread.Add(rangeset.Range{Start: offset, End: offset + uint64(len(destination))})
 		}
 	default:
 		for part := range slices.Chunk(destination, isolationBytes) {
