@@ -74,3 +74,11 @@ So every mix extends at least as far as the new rule alone. No format version ch
 | Store only the owner of the highest mark | It hides an equal or lower mark of a member that keeps its disks |
 | Need both bounds in the final epoch change | The bug remains whenever one of the two is away when the head returns |
 | Copy the lone survivor's batch | There is no second server |
+
+## Checks
+
+- 63 power cuts of one to all nodes, on ext4 and XFS with two log disks per server, under the independent checker's load: 81,426 operations and no violation.
+- With real v0.6 processes: a head that returns as v0.6 accepts the shorter seal. With a v0.6 tail the mark stays, as intended.
+- Seed 5202567 failed in the checker, which took an abandoned write on a hung disk for a mark in flight.
+- Seed 5203993 missed P5 by about a second, before a rebase changed its run. Its seals were final 4 s after the faults. Retries then waited for R4's copies of a pack that was damaged on two servers,
+  behind the repair of other packs on hard disks without a page cache. That resembles [seed 70](bugs.md#still-open), and why the repair took that long was not examined.
