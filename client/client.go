@@ -163,7 +163,7 @@ func New(config Config) (*Client, error) {
 		sequencer:     &sequencer{writer: writer},
 		blobSequencer: new(atomic.Pointer[sequencer]),
 		pending:       &pendingLimit{limitBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)},
-		router:        &router{topology: topology, maxProbeDelay: selectMaxProbeDelay(config.Timeout)},
+		router:        &router{topology: topology, maxProbeDelay: selectMaxProbeDelay(config.Timeout), maxHoldTime: (maxHoldMultiple - 1) * config.Timeout},
 		holders:       newHolderHints(),
 		uploads:       newTransferPacer(runtime),
 		downloads:     newTransferPacer(runtime),
@@ -175,6 +175,7 @@ func New(config Config) (*Client, error) {
 // Close closes the connections. Calls in progress and later ones fail with ErrUnavailable.
 func (c *Client) Close() error {
 	c.pool.close()
+	c.topology.notifyWaiters()
 	return nil
 }
 

@@ -101,7 +101,7 @@ func (t *topology) checkMajorityCluster(address string, first *cluster.Map) erro
 		if index := slices.IndexFunc(calls, func(call pooledCall) bool { return call.IsDone() }); index >= 0 {
 			finishCall(calls[index])
 			calls = slices.Delete(calls, index, index+1)
-		} else if !waitWithGrace(context.Background(), t.runtime, signal, deadline, deadline.Add(maxGrace)) {
+		} else if !t.pool.waitWithGrace(context.Background(), signal, deadline, deadline.Add(maxGrace)) {
 			break
 		}
 	}

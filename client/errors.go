@@ -92,6 +92,11 @@ func isDialFailure(err error) bool {
 	return ok && networkError.Op == "dial" || errors.Is(err, syscall.ECONNREFUSED)
 }
 
+// isRefusedDial reports a dial that has failed at once, as if no process listens.
+func isRefusedDial(err error) bool {
+	return isDialFailure(err) && !isTimeout(err) && !isLocalFailure(err)
+}
+
 // mayHaveStored reports whether a write that failed with err can still become visible.
 func mayHaveStored(err error) bool {
 	if isDialFailure(err) || platform.IsCertificateError(err) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"time"
@@ -36,7 +37,7 @@ type request interface {
 
 // exchange delivers one request to one chain, across failures and epoch changes.
 // It never blocks: its owner calls collect and send whenever the operation wakes,
-// and close at the end.
+// and close at the end. Once its attempt is late, it sets no further timer: see monitor.
 type exchange struct {
 	operation *operation
 	chain     *chainView
@@ -49,17 +50,30 @@ type exchange struct {
 	// An attempt is in flight for probeDelay before its server is probed. That server is suspected
 	// for pollDelay before its chain is polled.
 	probeDelay, pollDelay time.Duration
+	// isWaiter is true while chain.waiters has the operation under class.
+	class    waiterClass
+	isWaiter bool
+	// isSuspended is true while send is not called.
+	isSuspended bool
+	// isParked is true after an assumed failure that set no timer for a retry.
+	isParked bool
 
-	// slot is held during an attempt. The write has waited for it since queueTime.
+	// slot is held during an attempt, and during the backoff after an overload. The write has waited for it since queueTime.
 	slot      windowSlot
 	queueTime time.Time
-	progress  progressAccount
+	rate      rateMember
+	// breakerPosition is set while the exchange waits for a trial of breaker, and isTrial from then until its call.
+	breakerPosition *turn
+	isTrial         bool
+	progress        progressAccount
 	// suspicion is the result of the last collect.
 	suspicion  suspicion
 	memberRead memberRead
 
 	// call is an attempt, or while epoch is zero a request for the first projection.
 	call pooledCall
+	// late is set once call has been in flight for probeDelay.
+	late *lateAttempt
 	// callCount counts both kinds of calls, including those that breaker refused.
 	callCount int
 	// epoch belongs to the last attempt.
@@ -67,6 +81,8 @@ type exchange struct {
 	retryTime  time.Time
 	backoff    time.Duration
 	isWatching bool
+	// failureTime is that of the first failure in epoch, or zero.
+	failureTime time.Time
 
 	// isDone is true after a response or a failure that a retry cannot fix.
 	isDone bool
@@ -108,34 +124,46 @@ func (e *exchange) hasNewerEpoch() bool { return e.chain.projection.Load().ID().
 // returns the time by which it must be called again.
 func (e *exchange) collect(now time.Time) (wakeTime time.Time) {
 	e.suspicion = suspicion{}
-	switch probeTime := e.call.sendTime.Add(e.probeDelay); {
-	case e.isQueued():
-		e.monitorQueue(now)
-	case !e.isInFlight():
-	case e.call.IsDone() || e.hasNewerEpoch():
-		e.finishCall(now)
-	case now.Before(probeTime):
-		return probeTime
-	default:
-		return e.monitorCall(now)
+	if !e.isInFlight() {
+		if e.isQueued() || e.rate.position != nil {
+			e.reviewQueue(now)
+		}
+		return noWakeTime
 	}
-	return now.Add(maxWait)
+	if e.call.IsDone() || e.hasNewerEpoch() {
+		e.finishCall(now)
+		return noWakeTime
+	}
+	if e.late == nil {
+		if remaining := e.probeDelay - now.Sub(e.call.sendTime).Abs(); remaining > 0 {
+			return now.Add(remaining)
+		}
+		e.late = e.operation.client.router.addLateAttempt(e, now)
+	}
+	return e.reviewAttempt(now)
 }
 
 func (e *exchange) finishCall(now time.Time) {
 	c := e.operation.client
 	call := e.call
-	e.call = pooledCall{}
+	if e.late != nil {
+		activity := call.MeasureActivity()
+		e.progress.transferTime = measureUsefulTime(activity, call.sendTime, activity.LastProgress)
+	}
+	e.clearCall(now)
 	if e.epoch == 0 {
 		e.progress.settleFailure(false)
 		body, err := c.pool.finish(call, regularIdleTimeout)
 		if err == nil {
 			err = c.topology.acceptResponse(call.conn.address, body)
 		}
-		if err != nil && !e.hasNewerEpoch() {
+		switch {
+		case err != nil && !e.hasNewerEpoch():
 			e.recordFailure(err, now)
-		} else if err == nil && e.hasNewerEpoch() {
+		case err == nil && e.hasNewerEpoch():
 			e.progress.settled = max(e.progress.settled, now.Sub(call.sendTime))
+		case err == nil:
+			e.failureTime = cmp.Or(e.failureTime, now)
 		}
 		return
 	}
@@ -144,28 +172,43 @@ func (e *exchange) finishCall(now time.Time) {
 		err = e.request.accept(body)
 	}
 	if err != nil {
-		e.window.release(&e.slot, 0, now)
 		e.isAmbiguous = e.isAmbiguous || mayHaveStored(err)
 		e.recordFailure(err, now)
+		// A write keeps its slot if the queued ones would fail too, so that they stay asleep and behind it.
+		isOverload := e.err.Code == ErrOverloaded && e.err.RetryAfterMilliseconds == 0
+		if e.isSuspended || e.isDone || !isOverload && !e.isTimeout && !e.isLocalError {
+			e.window.release(&e.slot, 0, now)
+		}
 		e.progress.settleFailure(e.hasNewerEpoch())
 		return
 	}
 	latency := max(now.Sub(call.sendTime), time.Nanosecond)
 	e.window.release(&e.slot, latency, now)
+	e.recordRateReceipt(now)
+	c.pool.budget.deposit()
 	c.pool.recordTransfer(call.conn.address, e.measureTransferBytes())
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
 		e.recordTailLatency(latency, now)
 	} else if e.window != nil {
-		c.router.recordReceipt(e.chain, e.sizeBytes, latency, now)
+		c.router.recordReceipt(e.chain, e.class, e.sizeBytes, latency, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)
 	e.isDone = true
 	e.err = nil
 }
 
+// clearCall takes the call in flight from its monitor.
+func (e *exchange) clearCall(now time.Time) {
+	if e.late != nil {
+		e.operation.client.router.removeLateAttempt(e.chain, e.role, e.late, now)
+	}
+	e.call, e.late = pooledCall{}, nil
+}
+
 func (e *exchange) recordFailure(err error, now time.Time) {
 	c := e.operation.client
+	e.failureTime = cmp.Or(e.failureTime, now)
 	e.err = classifyError(err)
 	e.isLocalError = isLocalFailure(err)
 	e.isTimeout = isTimeout(err) || errors.Is(err, transport.ErrAbandoned)
@@ -192,8 +235,9 @@ func (e *exchange) scheduleRetry(now time.Time) {
 		e.backoff = maxBackoff
 	}
 	delay := e.backoff
-	if e.err != nil {
-		delay = max(delay, time.Duration(e.err.RetryAfterMilliseconds)*time.Millisecond)
+	if e.err.RetryAfterMilliseconds > 0 && !e.isSuspended {
+		e.recordRateRefusal(time.Duration(e.err.RetryAfterMilliseconds)*time.Millisecond, now)
+		e.backoff, delay = 0, 0
 	}
 	e.retryTime = now.Add(addJitter(e.operation.client.runtime, delay))
 }
@@ -211,42 +255,35 @@ func (e *exchange) suspectsNewerEpoch() bool {
 // collect and send must be called again.
 func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	if e.isDone || e.isInFlight() {
-		return now.Add(maxWait)
+		return noWakeTime
 	}
-	if e.isQueued() {
-		e.unwatchChain() // The writes in flight watch it.
-	} else if e.suspectsNewerEpoch() {
-		if outcome := e.watchChain(); e.epoch == 0 && outcome.err != nil {
-			e.err = outcome.err
-			e.isDone = outcome.isFatal()
-		}
-	}
+	wakeTime = e.watchIfRefused(now)
+	e.isParked = false
 	// Watching before loading ensures that no update is missed.
 	projection := e.chain.projection.Load()
+	isReadOnly := e.class != classFixed && !e.isAmbiguous && projection != nil && !projection.IsWritable()
 	switch {
 	case e.isDone:
 		return now
+	case projection.ID().Number > e.epoch && isReadOnly:
+		e.assumeFailure(protocol.Errorf(ErrUnavailable, "epoch %d has one member, and takes no writes", projection.Epoch), projection.Epoch, now)
+		e.isParked = true
+		return now
 	case projection.ID().Number > e.epoch:
 		e.backoff = 0
+		e.failureTime = time.Time{}
 		e.unwatchChain()
 	case now.Before(e.retryTime):
-		return e.retryTime
-	case projection == nil && e.isWatching:
-		return now.Add(recheckInterval)
+		return earlierTime(wakeTime, e.retryTime)
+	case isReadOnly, projection == nil && e.isWatching:
+		e.isParked = true
+		return wakeTime
 	}
-	if projection != nil && !e.acquireWindow(now) {
-		return e.reviewQueue(now)
+	if retryTime := e.awaitAdmission(projection, now); !retryTime.IsZero() {
+		return earlierTime(wakeTime, retryTime)
 	}
+	e.isTrial = false
 	e.callCount++
-	if err := e.breaker.admitCall(e.operation.client.runtime, projection.ID().Number, now); err != nil {
-		e.window.release(&e.slot, 0, now)
-		e.epoch = projection.ID().Number
-		e.err = err
-		e.isLocalError = false
-		e.isTimeout = false
-		e.scheduleRetry(now)
-		return now
-	}
 	if projection == nil {
 		e.requestProjection()
 	} else {
@@ -255,27 +292,88 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	return now.Add(e.probeDelay)
 }
 
-// reviewQueue returns when a write that got no slot looks at its chain next. It is notified
-// of a later suspicion, so it needs one prompt look only for a suspicion that already exists.
-func (e *exchange) reviewQueue(now time.Time) (wakeTime time.Time) {
+// awaitAdmission returns zero once the breaker, the rate quota and the window admit a call.
+// Otherwise it returns the time for the next try, unless the operation is notified first.
+func (e *exchange) awaitAdmission(projection *cluster.Projection, now time.Time) (retryTime time.Time) {
+	if e.isQueued() && !e.acquireWindow(now) {
+		return e.selectQueuedWakeTime(now)
+	}
+	if epoch := projection.ID().Number; !e.isTrial {
+		wasRefused := e.breakerPosition != nil && e.epoch == epoch
+		var failure *Error
+		if e.isTrial, failure, retryTime = e.breaker.admitCall(&e.breakerPosition, e.operation, epoch, now); failure != nil {
+			e.assumeFailure(failure, epoch, now)
+			e.isParked = retryTime.Equal(noWakeTime)
+			if !wasRefused {
+				return now
+			}
+			return retryTime
+		}
+	}
+	if retryTime = e.awaitRateTurn(now); retryTime.IsZero() && projection != nil && !e.acquireWindow(now) {
+		return e.selectQueuedWakeTime(now)
+	}
+	return retryTime
+}
+
+// selectQueuedWakeTime returns the wake time of a write that acquireWindow has queued or ended.
+func (e *exchange) selectQueuedWakeTime(now time.Time) (wakeTime time.Time) {
 	if e.isDone {
 		return now
 	}
-	if e.queueTime.Equal(now) {
-		return now.Add(min(e.probeDelay, queueJoinDelays[0]))
-	}
-	return now.Add(maxWait)
+	return noWakeTime
 }
 
-// wait blocks the owner of e until wakeTime or a notification.
+// assumeFailure stands for an attempt in epoch that would have failed with err.
+func (e *exchange) assumeFailure(err *Error, epoch uint64, now time.Time) {
+	e.window.release(&e.slot, 0, now)
+	e.callCount++
+	e.epoch = epoch
+	e.err = err
+	e.isLocalError = false
+	e.isTimeout = false
+	e.failureTime = cmp.Or(e.failureTime, now)
+}
+
+// watchIfRefused looks for a newer epoch if that could explain the last failure. It returns the time by which it must be called again.
+func (e *exchange) watchIfRefused(now time.Time) (wakeTime time.Time) {
+	// The writes in flight watch the chain for the queued ones.
+	if e.isQueued() || e.rate.position != nil || !e.suspectsNewerEpoch() {
+		e.unwatchChain()
+		return noWakeTime
+	}
+	if remaining := refusedPollDelay - now.Sub(e.failureTime).Abs(); e.class != classFixed && remaining > 0 {
+		return now.Add(remaining)
+	}
+	if outcome := e.watchChain(); e.epoch == 0 && outcome.err != nil {
+		e.err = outcome.err
+		e.isDone = outcome.isFatal()
+	}
+	return noWakeTime
+}
+
+// wait blocks the owner of e until wakeTime or a notification. An exchange that waits for more than a
+// prompt response first joins the waiters of its chain, and returns at once, so that it misses no event.
 func (e *exchange) wait(wakeTime time.Time) {
-	switch {
-	case e.isQueued():
-		e.operation.waitInQueue(wakeTime)
-	case e.isInFlight() && !e.isWatching && e.suspicion.isZero():
-		e.operation.waitForResponse(wakeTime)
-	default:
-		e.operation.wait(wakeTime)
+	o := e.operation
+	isPrompt := e.isInFlight() && e.late == nil || e.memberRead.tailDelay > 0
+	if e.isQueued() && !e.isWaiter {
+		now := o.client.runtime.Now()
+		remaining := e.probeDelay - now.Sub(e.queueTime).Abs()
+		isPrompt, wakeTime = remaining > 0, earlierTime(wakeTime, now.Add(remaining))
+	}
+	if !isPrompt && !e.isWaiter {
+		e.isWaiter = true
+		e.chain.waiters.add(e.class, o.signal)
+		return
+	}
+	o.waitForEvent(earlierTime(wakeTime, o.findRerouteTime()), e.isInFlight())
+}
+
+func (e *exchange) stopWaiting() {
+	if e.isWaiter {
+		e.isWaiter = false
+		e.chain.waiters.remove(e.class, e.operation.signal)
 	}
 }
 
@@ -314,17 +412,24 @@ func (e *exchange) unwatchChain() {
 
 // suspend is for an exchange on which send is not called for a while.
 func (e *exchange) suspend() {
+	e.isSuspended = true
 	e.unwatchChain()
+	e.breaker.leave(&e.breakerPosition)
+	e.isTrial = false
+	e.stopWaiting()
+	e.leaveRateQueue()
 	if e.isQueued() {
-		e.window.release(&e.slot, 0, time.Time{})
 		e.progress.settle()
+	}
+	if !e.isInFlight() {
+		e.window.release(&e.slot, 0, time.Time{})
 	}
 }
 
 // close cancels and abandons the attempt in flight, if any.
 func (e *exchange) close() {
 	// The search for a newer epoch must outlast an operation with a short timeout, or each one would start it over.
-	if o := e.operation; !e.isDone && (e.isWatching || e.suspicion.isSilent) && !e.hasNewerEpoch() && !o.client.runtime.Now().Before(o.deadline) {
+	if o := e.operation; !e.isDone && (e.isWatching || !e.suspicion.isZero()) && !e.hasNewerEpoch() && !o.client.runtime.Now().Before(o.deadline) {
 		e.chain.poller.refresh()
 	}
 	e.suspend()
@@ -335,17 +440,21 @@ func (e *exchange) close() {
 	e.call.Cancel()
 	body, err := e.operation.client.pool.finish(e.call, regularIdleTimeout)
 	body.Release()
-	e.call = pooledCall{}
+	e.clearCall(e.operation.client.runtime.Now())
 	e.window.release(&e.slot, 0, time.Time{})
 	e.isAmbiguous = e.isAmbiguous || e.epoch > 0 && (err == nil || !errors.Is(err, ErrOverloaded))
 }
 
 // describeFailure returns the most informative error of an exchange that is not done.
 func (e *exchange) describeFailure() *Error {
-	if e.isQueued() && e.progress.current > 0 && e.suspicion.isZero() {
+	c := e.operation.client
+	if e.isQueued() && e.progress.current > 0 && e.suspicion.isZero() && e.window.isAdvancing(c.timeout/2, c.runtime.Now()) {
 		return protocol.Errorf(ErrOverloaded, "the write was still waiting behind earlier ones to chain %d", e.chain.id)
 	}
-	if e.isQueued() && e.err == nil {
+	if e.rate.position != nil && e.suspicion.isZero() && (e.err == nil || e.err.RetryAfterMilliseconds == 0) {
+		return protocol.Errorf(ErrOverloaded, "the write was still waiting for the rate quota of %q at chain %d", e.rate.queue.quotaName, e.chain.id)
+	}
+	if (e.isQueued() || e.rate.position != nil) && e.err == nil {
 		return protocol.Errorf(ErrUnavailable, "no response from chain %d to earlier writes", e.chain.id)
 	}
 	if e.isInFlight() && e.err == nil {

@@ -99,7 +99,10 @@ func (r *router) testIfQuiet(chain *chainView, call pooledCall, now time.Time) (
 // waitOrDisconnect returns once test has ended. Its connection was already quiet for connectionTestDelay.
 func waitOrDisconnect(test pooledCall, signal platform.Signal) {
 	signal.Wait(context.Background(), disconnectTimeout-connectionTestDelay)
-	for !test.IsDone() && !test.DisconnectIfStalled(disconnectTimeout) {
+	for !test.IsDone() && test.MeasureStall() < disconnectTimeout {
 		signal.Wait(context.Background(), recheckInterval)
+	}
+	if !test.IsDone() {
+		test.Disconnect()
 	}
 }

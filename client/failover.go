@@ -4,18 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 )
 
 // movablePollDelay is the poll delay of an append that can move instead. Thousands
 // of clients of an overloaded head must not all connect to its chain.
 const movablePollDelay = 4 * time.Second
 
-// firstEpochWait is how long an append polls a chain whose epoch it could not get, before it polls the next.
-const firstEpochWait = 300 * time.Millisecond
+// refusedPollDelay is how long such an append looks only for another chain after a refusal.
+const refusedPollDelay = 300 * time.Millisecond
 
 // failover delivers an append to whichever chain of its ranking answers first. It leaves a
-// chain that refuses it, or whose head is silent or stalled while another chain is not.
+// chain that is full at once, and one that refuses it or is silent or stalled once the search has found a better one.
 //
 // Invariant: only the active candidate starts attempts. The others have canceled their
 // attempt in flight, and keep waiting for it, since it may already be in a batch.
@@ -29,17 +29,19 @@ type failover struct {
 	candidates []candidate
 	// active indexes candidates.
 	active int
-	// activationCalls is the active candidate's callCount when it became active.
-	activationCalls int
-	activationTime  time.Time
 	// standbys is empty unless the active candidate is queued.
 	standbys []standby
+	// standbyRetryTime is standbyBackoff after a failed try to add one.
+	standbyRetryTime time.Time
+	standbyBackoff   time.Duration
 }
 
 // candidate is the exchange with the chain at ranking[rank].
 type candidate struct {
 	exchange
 	rank int
+	// leaveTime is when it last ceased to be active.
+	leaveTime time.Time
 }
 
 // callRanking delivers r to one of the chains in ranking. isAmbiguous reports whether
@@ -64,7 +66,7 @@ func (f *failover) run() error {
 	now := o.client.runtime.Now()
 	f.activateNext(now)
 	for ; ; now = o.client.runtime.Now() {
-		wakeTime := now.Add(maxWait)
+		wakeTime := noWakeTime
 		var progressTime time.Duration
 		for index := range f.candidates {
 			c := &f.candidates[index]
@@ -86,16 +88,10 @@ func (f *failover) run() error {
 		if f.candidates[f.active].shouldReroute(now) {
 			return errRerouted
 		}
-		switch active := &f.candidates[f.active]; {
-		case !active.isDone && f.router.isInOutage():
-			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now, true))
-		case !f.isRefused(now):
-			wakeTime = earlierTime(wakeTime, f.leaveIfLate(now))
-			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now, false))
-		default:
-			if active.err == nil || active.err.Code != ErrNoSpace && active.err.Code != ErrOverloaded {
-				f.router.recordChainFailure(active.chain, now)
-			}
+		if active := &f.candidates[f.active]; !active.isDone {
+			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
+		} else {
+			f.router.avoidChain(active.chain, causeFull, now)
 			if !f.activateNext(now) && f.isEveryChainFull() {
 				return f.candidates[f.active].err
 			}
@@ -113,80 +109,70 @@ func (c *candidate) expireRefusal(now time.Time) (wakeTime time.Time) {
 		return expiryTime
 	}
 	c.isDone = false
-	return now.Add(maxWait)
+	return now
 }
 
-// isRefused reports whether the active chain's answer or failure means that the append
-// should move on, and makes later appends avoid the chain.
-func (f *failover) isRefused(now time.Time) bool {
+// findSuspicion returns the reason for the append to leave its active chain, if any.
+func (f *failover) findSuspicion(now time.Time) suspicion {
 	c := &f.candidates[f.active]
-	projection := c.chain.projection.Load()
-	isReadOnly := projection != nil && !projection.IsWritable()
-	hasFailed := !c.isInFlight() && !c.isQueued() && c.callCount > f.activationCalls && c.err != nil
+	refusal := suspicion{since: c.failureTime, refusal: causeFailure}
 	switch {
-	case c.isDone:
-		return f.router.avoidChain(c.chain, causeFull, now)
-	case isReadOnly && !c.isInFlight() && (hasFailed || len(f.candidates) == 1):
-		return true
-	case projection == nil && !c.isInFlight() && c.callCount > f.activationCalls && c.err == nil:
+	case c.isInFlight():
+		return c.suspicion
+	case c.isQueued() || c.rate.position != nil:
+		if c.suspicion.isZero() {
+			return suspicion{since: f.router.findAvoidanceStart(c.chain, now)}
+		}
+		return c.suspicion
+	case c.failureTime.IsZero() || c.isLocalError || c.isTimeout || c.hasNewerEpoch():
+		return suspicion{}
+	case c.err == nil:
 		// The server answered that the chain has no epoch, as an added chain does until the older ones know it.
-		return f.router.avoidChain(c.chain, causeStall, now)
-	case projection == nil && !c.isInFlight() && c.isWatching && !c.isLocalError:
-		// The exchange only polls from now on, so it has no further failure to report.
-		return now.Sub(f.activationTime).Abs() >= firstEpochWait
-	case !hasFailed || c.isLocalError || c.isTimeout:
-		return false
+		return refusal
 	case c.err.RetryAfterMilliseconds > 0:
 		// A quota applies to every chain, and the other prefixes of this client have no reason to avoid this one.
-		return false
+		return suspicion{}
 	case c.err.Code == ErrOverloaded:
-		return f.router.avoidChain(c.chain, causeOverload, now)
+		refusal.refusal = causeOverload
 	}
-	return !c.hasNewerEpoch() && f.router.avoidChain(c.chain, causeFailure, now)
+	return refusal
 }
 
-// leaveIfSuspected moves the append from a silent or stalled head, once another chain is known
-// to do better. A stalled head first gets the time to hand the append back. During an outage, an append without
-// an attempt needs such a chain too, and waits for it at its first chain. It returns the time by which it must be called again.
-func (f *failover) leaveIfSuspected(now time.Time, isOutage bool) (wakeTime time.Time) {
+// leaveIfSuspected moves the append once another chain is known to do better. A stalled head first gets
+// the time to hand the append back. It returns the time by which it must be called again.
+func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
-	suspected := c.suspicion
-	isSearching := !c.isQueued() || c.window.claimSearch(&c.slot)
-	if suspected.isZero() && c.isQueued() {
-		suspected.since = f.router.findAvoidanceStart(c.chain, now)
+	suspected := f.findSuspicion(now)
+	if suspected.isZero() {
+		return noWakeTime
 	}
-	isIdle := isOutage && !c.isInFlight() && !c.isQueued()
-	if suspected.isZero() && !isIdle {
-		return now.Add(maxWait)
+	// Two chains that answer probes and refuse writes must not pass the append back and forth without a pause.
+	request := searchRequest{ranking: f.ranking, suspected: suspected, isExcluded: func(rank int) bool {
+		index := f.findCandidate(rank)
+		return f.isExcluded(rank) || index >= 0 && now.Sub(f.candidates[index].leaveTime).Abs() < moveInterval
+	}}
+	// The searcher may be queued behind refused attempts, and then has no suspicion.
+	if suspected.refusal != causeStall && !c.isParked || c.chain.waiters.isSearcher(c.class, f.operation.signal) {
+		request.searcher = f.operation.signal
 	}
-	var watcher platform.Signal
-	if isSearching {
-		watcher = f.operation.signal
-	}
-	rank, retryTime := f.router.findAlternative(f.ranking, suspected, now, watcher, f.isExcluded)
-	switch {
-	case rank < 0 && isIdle && !f.isExcluded(0):
-		f.activateRank(0, now)
+	rank, retryTime := f.router.findAlternative(request, now)
+	if rank < 0 {
 		return retryTime
-	case rank < 0 && isSearching:
-		return retryTime
-	case rank < 0:
-		return now.Add(maxWait)
 	}
-	if !isIdle {
-		f.router.avoidChain(c.chain, causeStall, now)
+	if retryTime := f.router.admitMove(c.chain, suspected.refusal, now); !retryTime.IsZero() {
+		return retryTime
 	}
 	if c.isInFlight() {
 		c.call.Cancel()
 		timer := f.router.getTimer(roleHead)
-		delay := f.scaleHedgeDelay(timer.HedgeDelay() + c.estimateResendTime())
+		delay := f.scaleHedgeDelay(timer.HedgeDelay() + estimateResendTime(c.sizeBytes, c.progress.transferTime))
 		hedgeTime := laterTime(suspected.since, c.call.sendTime).Add(delay)
 		if !suspected.isSilent && now.Before(hedgeTime) {
 			return hedgeTime
 		}
 	}
 	f.activateRank(rank, now)
-	return now.Add(maxWait)
+	return noWakeTime
 }
 
 // scaleHedgeDelay makes each further copy wait 4 times as long, since several chains rarely stall at once.
@@ -226,16 +212,22 @@ func (f *failover) activateNext(now time.Time) bool {
 
 func (f *failover) activate(index int, now time.Time) {
 	f.releaseStandbys()
-	f.candidates[f.active].suspend()
+	if index != f.active {
+		f.candidates[f.active].suspend()
+		f.candidates[f.active].leaveTime = now
+	}
+	f.candidates[index].isSuspended = false
 	f.active = index
-	f.activationCalls = f.candidates[index].callCount
-	f.activationTime = now
 }
 
 func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {
 	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, isExcluded)
-	added := candidate{f.operation.newExchange(chain, f.request), rank}
+	added := candidate{exchange: f.operation.newExchange(chain, f.request), rank: rank}
 	added.pollDelay = movablePollDelay
+	added.class = classSmallMovable
+	if f.sizeBytes >= placement.LargeBlobBytes {
+		added.class = classLargeMovable
+	}
 	f.candidates = append(f.candidates, added)
 }
 

@@ -75,7 +75,7 @@ func (e *exchange) findStripeNumber() uint64 {
 // readFromMembers advances e.memberRead, and ends e if a member has decided the request. It returns the time by
 // which it must be called again, and whether the tail must not be asked before that.
 func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDeferred bool) {
-	m, wakeTime := &e.memberRead, now.Add(maxWait)
+	m, wakeTime := &e.memberRead, noWakeTime
 	requestType, _, _ := e.request.describe()
 	projection := e.chain.projection.Load()
 	if projection == nil || !isServedByMembers(requestType) {
@@ -145,7 +145,7 @@ func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.T
 
 // askNextMember asks a member that was not tried if the tail has failed, or is silent or late. Otherwise it returns when the tail will be late.
 func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) (wakeTime time.Time) {
-	rank, wakeTime := 1, now.Add(maxWait)
+	rank, wakeTime := 1, noWakeTime
 	if e.epoch != projection.Epoch {
 		return wakeTime
 	}
@@ -169,7 +169,7 @@ func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) 
 		return wakeTime
 	}
 	e.askMember(projection, rank)
-	return now.Add(maxWait)
+	return noWakeTime
 }
 
 // isTailOvertaken is for a large read that is overdue, although the tail's connection carries data.

@@ -10,9 +10,9 @@ import (
 
 const (
 	// recheckInterval is how often an operation without a pending event looks for an
-	// ended context, a failed poll, a closed client or a recovered retry budget.
+	// ended context, a failed poll or a closed client.
 	recheckInterval = 100 * time.Millisecond
-	// maxWait bounds every wait, except that of a write in a window's queue, which wakes no more often.
+	// maxWait is the interval of a check that no event announces.
 	maxWait = time.Second
 
 	// A timer that is late by more than minLag is extended by graceFactor times its lag.
@@ -102,36 +102,22 @@ func (o *operation) classifyFailure(err error) error {
 func (o *operation) wait(wakeTime time.Time) {
 	runtime := o.client.runtime
 	wakeTime = earlierTime(earlierTime(wakeTime, o.deadline), runtime.Now().Add(recheckInterval))
-	waitWithGrace(context.Background(), runtime, o.signal, wakeTime, o.deadline)
+	o.client.pool.waitWithGrace(context.Background(), o.signal, wakeTime, o.deadline)
 }
 
-// waitForResponse is wait for an operation that is notified of every event but the end of its
+// waitForEvent is wait for an operation that is notified of every event but the end of its
 // context. A long wait selects on that, since polling would wake each slow request several times.
-func (o *operation) waitForResponse(wakeTime time.Time) {
+func (o *operation) waitForEvent(wakeTime time.Time, isResponseDue bool) {
 	runtime := o.client.runtime
 	wakeTime = earlierTime(wakeTime, o.deadline)
-	ctx := o.ctx
+	ctx, graceLimit := o.ctx, wakeTime
 	if wakeTime.Sub(runtime.Now()) <= recheckInterval {
 		ctx = context.Background()
 	}
-	waitWithGrace(ctx, runtime, o.signal, wakeTime, o.deadline)
-}
-
-// waitInQueue is wait for one of possibly very many operations with nothing in flight, for
-// which polling the context would cost more than selecting on it.
-func (o *operation) waitInQueue(wakeTime time.Time) {
-	now := o.client.runtime.Now()
-	// A wakeTime about maxWait away is only a periodic check. Those become rarer as the
-	// operation ages, since a backlog can have 100,000 operations.
-	if wakeTime.Sub(now) > maxWait*3/4 {
-		wakeTime = laterTime(wakeTime, now.Add(now.Sub(o.startTime)/4))
+	if isResponseDue {
+		graceLimit = o.deadline
 	}
-	timeout := max(0, earlierTime(wakeTime, o.deadline).Sub(now))
-	if timeout <= recheckInterval {
-		o.signal.Wait(context.Background(), timeout)
-	} else {
-		o.signal.Wait(o.ctx, timeout)
-	}
+	o.client.pool.waitWithGrace(ctx, o.signal, wakeTime, graceLimit)
 }
 
 // pause sleeps for duration, and returns the reason why o must stop, if there is one.
@@ -148,14 +134,19 @@ func (o *operation) pause(duration time.Duration) error {
 // waitWithGrace is signal.Wait until wakeTime. A late timer shows that this process is
 // starved of CPU, so that a response may have arrived and not be read yet. The wait then
 // goes on, at most until limit, or every timeout would add work to the overload.
-func waitWithGrace(ctx context.Context, runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
+func (p *connectionPool) waitWithGrace(ctx context.Context, signal platform.Signal, wakeTime, limit time.Time) bool {
+	runtime := p.runtime
 	start := runtime.Now()
 	if signal.Wait(ctx, max(0, wakeTime.Sub(start))) {
 		return true
 	}
 	now := runtime.Now()
 	lag := now.Sub(laterTime(start, wakeTime))
-	return lag > minLag && signal.Wait(ctx, max(0, min(graceFactor*lag, maxGrace, limit.Sub(now))))
+	if lag <= minLag {
+		return false
+	}
+	p.budget.recordLag(lag, now)
+	return signal.Wait(ctx, max(0, min(graceFactor*lag, maxGrace, limit.Sub(now))))
 }
 
 func earlierTime(a, b time.Time) time.Time {

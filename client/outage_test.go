@@ -118,7 +118,7 @@ func TestAppendFindsTheOnlyChainThatReturns(t *testing.T) {
 
 func TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval(t *testing.T) {
 	const chainCount, rank = 20, 10
-	const answerDelay, maxLatency = 2 * maxSearchInterval, 4 * time.Second
+	const answerDelay, maxLatency = 800 * time.Millisecond, 4 * time.Second
 	runMockWithLoad(t, chainCount, func(m *mockCluster, c *Client) {
 		m.warmUp(c)
 		expected := m.rankChains()[rank]

@@ -32,6 +32,8 @@ const (
 	sweepDuration       = 5 * time.Second
 	// probeTimeout is how long a poller waits before it asks a silent server again.
 	probeTimeout = protocol.EpochHoldTime + time.Second
+	// A poller whose unanswered dial has made way for another leaves the next abandonedDialDelay to the client's other dials.
+	abandonedDialDelay = 5 * time.Second
 	// roundLength bounds the servers that a poller tries without a pause.
 	roundLength = 6
 	// A poller without watchers tries for mapRefreshTimeout to get one answer, or for
@@ -104,9 +106,7 @@ func (p *poller) unwatch(signal platform.Signal) {
 func (p *poller) notifyWatchers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, watcher := range p.watchers.signals {
-		watcher.Notify()
-	}
+	p.watchers.notify()
 	p.watchers = signalSet{}
 	p.refreshStart = time.Time{}
 }
@@ -125,7 +125,7 @@ func (p *poller) run() {
 	defer s.closeProbes()
 	for s.publishOutcome() {
 		wakeTime := s.sendDueRequests(runtime.Now())
-		waitWithGrace(context.Background(), runtime, s.signal, wakeTime, wakeTime.Add(maxGrace))
+		p.topology.pool.waitWithGrace(context.Background(), s.signal, wakeTime, wakeTime.Add(maxGrace))
 		s.collectResponses()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -25,6 +26,9 @@ type pollSession struct {
 	// probes are in the order of their creation.
 	probes   []*probe
 	failures pollFailures
+	claim    budgetClaim
+	// isAwaited is true if a call watches the poller.
+	isAwaited bool
 }
 
 // pollFailures describes the requests that failed since the last answer.
@@ -47,12 +51,16 @@ type probe struct {
 	// sendTime belongs to call. Without one, it is when the next is due.
 	sendTime  time.Time
 	hasAnswer bool
+	// isDialCharged is true if the budget has paid for conn, and not refunded that.
+	isDialCharged bool
 }
 
-// isExpired reports whether the request in flight has had probeTimeout on an open connection.
-func (p *probe) isExpired(now time.Time) bool {
+func (p *probe) getCall() pooledCall { return pooledCall{p.call, p.conn, p.sendTime} }
+
+// isExpired reports whether the request in flight of p has had probeTimeout on an open connection.
+func (s *pollSession) isExpired(p *probe, now time.Time) bool {
 	age := now.Sub(p.sendTime).Abs()
-	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && p.call.MeasureStall() >= probeTimeout
+	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && s.topology.pool.budget.isLinkProven(now) && p.getCall().isLost(probeTimeout)
 }
 
 // isConnecting reports whether p has waited for its connection for less than probeTimeout.
@@ -73,11 +81,16 @@ func (s *pollSession) publishOutcome() bool {
 	now := s.topology.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isAwaited = len(s.watchers.signals) > 0
+	wasFatal := s.outcome.isFatal()
 	// One server's failure says little while the next may still answer.
 	if failures := &s.failures; failures.err == nil {
 		s.outcome = pollOutcome{}
 	} else if failures.isLocal || len(failures.addresses) >= min(roundLength, s.addressCount) {
 		s.outcome = pollOutcome{failures.err, len(failures.closedAddresses) >= s.addressCount, failures.hasDialFailure}
+	}
+	if s.outcome.isFatal() && !wasFatal {
+		s.watchers.notify()
 	}
 	refreshTimeout := mapRefreshTimeout
 	if s.chain != nil {
@@ -92,7 +105,7 @@ func (s *pollSession) publishOutcome() bool {
 
 // isDue also accepts a dueTime beyond every possible delay, which means that the clock stepped back.
 func isDue(dueTime, now time.Time) bool {
-	return !now.Before(dueTime) || dueTime.Sub(now) > 2*max(maxHedgeDelay, maxPollInterval)
+	return !now.Before(dueTime) || dueTime.Sub(now) > abandonedDialDelay
 }
 
 // sendDueRequests returns the time by which it must be called again.
@@ -108,6 +121,9 @@ func (s *pollSession) sendDueRequests(now time.Time) (wakeTime time.Time) {
 		if p.call == nil && isDue(p.sendTime, now) {
 			p.call = p.conn.Start(protocol.TypeTopology, s.topology.encodeRequest(0, s.findAwaitedEpoch()), nil, s.signal)
 			p.sendTime = now
+			if p.isDialCharged && !p.hasAnswer {
+				s.topology.pool.trackDial(p.getCall())
+			}
 		} else if p.call == nil {
 			wakeTime = earlierTime(wakeTime, p.sendTime)
 		}
@@ -127,7 +143,7 @@ func (s *pollSession) addProbe(now time.Time) {
 		if p.call != nil && !mayBeHeld && now.Sub(p.sendTime) >= minHedgeDelay/2 {
 			s.recordFailure(p.conn.address, protocol.Errorf(ErrUnavailable, "no response from server %s", p.conn.address))
 		}
-		if p.call != nil && p.isExpired(now) {
+		if p.call != nil && s.isExpired(p, now) {
 			s.closeProbe(p)
 		}
 	}
@@ -138,6 +154,12 @@ func (s *pollSession) addProbe(now time.Time) {
 	}
 	if len(s.queue) == 0 {
 		s.fillQueue()
+	}
+	isDialCharged, retryTime := s.chargeDial(now)
+	if !retryTime.IsZero() {
+		// Pollers that all tried again at once would get one dial between them.
+		s.hedgeTime = now.Add(addJitter(t.runtime, retryTime.Sub(now)*4/5) + time.Millisecond)
+		return
 	}
 	if mayBeHeld || len(s.queue) == 0 {
 		s.hedgeTime = now.Add(addJitter(t.runtime, maxHedgeDelay))
@@ -155,8 +177,30 @@ func (s *pollSession) addProbe(now time.Time) {
 		}
 		s.closeProbe(s.probes[index])
 	}
-	s.probes = append(s.probes, &probe{conn: t.pool.acquire(s.queue[0])})
+	s.probes = append(s.probes, &probe{conn: t.pool.acquire(s.queue[0]), isDialCharged: isDialCharged})
 	s.queue = s.queue[1:]
+}
+
+// chargeDial returns a retryTime unless the budget admits the next server. A call that needs a cluster map can do nothing else, so its dials are free.
+func (s *pollSession) chargeDial(now time.Time) (isCharged bool, retryTime time.Time) {
+	pool := s.topology.pool
+	if len(s.queue) == 0 || s.chain == nil && s.isAwaited || pool.hasSession(s.queue[0]) {
+		return false, time.Time{}
+	}
+	var claim *budgetClaim
+	if s.isAwaited {
+		claim = &s.claim
+	}
+	retryTime = pool.budget.withdraw(placement.Dial, claim, now)
+	return retryTime.IsZero(), retryTime
+}
+
+// refundDial does nothing unless the budget has paid for the connection of p.
+func (s *pollSession) refundDial(p *probe) {
+	if p.isDialCharged {
+		p.isDialCharged = false
+		s.topology.pool.budget.refund()
+	}
 }
 
 // fillQueue starts a pass over the servers that have no probe.
@@ -203,9 +247,14 @@ func (s *pollSession) handleResponse(p *probe) {
 	body, err := p.call.Finish()
 	p.call = nil
 	now := s.topology.runtime.Now()
+	s.topology.pool.budget.recordResult(err, now)
+	awaitedEpoch := s.findAwaitedEpoch()
 	if err == nil {
 		s.answerDuration.Store(int64(min(max(now.Sub(p.sendTime), 0), platform.MaxLinkDelay)))
 		err = s.topology.acceptResponse(p.conn.address, body)
+	}
+	if isRefusedDial(err) || s.findAwaitedEpoch() != awaitedEpoch {
+		s.refundDial(p)
 	}
 	if err != nil {
 		s.handleFailure(p, err, now)
@@ -231,6 +280,8 @@ func (s *pollSession) handleFailure(p *probe, err error, now time.Time) {
 	// A server that refuses by a response has cost a connection, whose port stays in use for a minute.
 	_, isResponse := errors.AsType[*Error](err)
 	switch {
+	case p.isDialCharged && errors.Is(err, transport.ErrTimeout):
+		s.hedgeTime = now.Add(abandonedDialDelay)
 	case isResponse && s.chain == nil && s.failures.count > roundLength:
 		s.hedgeTime = now.Add(s.drawPollInterval(now))
 	case len(s.queue)%roundLength > 0 && !s.failures.isLocal:
@@ -286,7 +337,7 @@ func (s *pollSession) closeProbe(p *probe) {
 		timeout = discoveryIdleTimeout
 	}
 	if p.call != nil {
-		body, _ := s.topology.pool.finish(pooledCall{p.call, p.conn, p.sendTime}, timeout)
+		body, _ := s.topology.pool.finish(p.getCall(), timeout)
 		body.Release()
 	} else {
 		s.topology.pool.release(p.conn, timeout)

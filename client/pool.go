@@ -37,10 +37,14 @@ var getProcessDescriptors = sync.OnceValue(func() *descriptorBudget {
 	return &descriptorBudget{limit: int64(resources.ReadLimits().DescriptorCount / 16 * 15)}
 })
 
-// disconnectTimeout is how long a connection is silent before the client connects again. A
-// shorter pause keeps the server in its chain, and the requests on the connection. The delay
-// of a slow link does not count.
-const disconnectTimeout = 5 * time.Second
+const (
+	// disconnectTimeout is how long a connection is silent before the client connects again. A
+	// shorter pause keeps the server in its chain, and the requests on the connection. The delay
+	// of a slow link does not count.
+	disconnectTimeout = 5 * time.Second
+	// maxSilence replaces it if a new connection is unlikely to do better. One still does behind a proxy that has lost the old one.
+	maxSilence = 12 * time.Second
+)
 
 // connectionPool shares one connection per server, and the extra ones of acquireForTransfer. It has no timer: an expired
 // connection is closed when any connection is released. It is safe for concurrent use.
@@ -50,10 +54,13 @@ type connectionPool struct {
 	token       string
 	descriptors *descriptorBudget
 	isClosed    atomic.Bool
+	budget      workBudget
 
 	mutex       sync.Mutex
 	connections map[string]*connection
 	nextSweep   time.Time
+	// chargedDials holds the latest calls for whose dials the budget has paid.
+	chargedDials []pooledCall
 }
 
 // connection is a pooled transport. connectionPool.mutex guards its other fields.
@@ -95,6 +102,7 @@ func (p *connectionPool) acquireLocked(key, address string) *connection {
 			p.connections = map[string]*connection{}
 		}
 		conn = &connection{Client: transport.NewClient(p.runtime, p.network, address, p.token), address: address, key: key}
+		conn.DialHooks = platform.DialHooks{AdmitRetry: p.admitRedial, OnAccept: p.budget.recordAccept}
 		p.connections[key] = conn
 		p.descriptors.count.Add(1)
 	}
@@ -144,12 +152,6 @@ func (p *connectionPool) inspect(address string, answerLifetime time.Duration) (
 	return p.runtime.Now().Sub(conn.answerTime) < answerLifetime, conn.userCount > 0
 }
 
-// isConnected reports whether the latest call on the connection to address got a response.
-func (p *connectionPool) isConnected(address string) bool {
-	isAnswering, _ := p.inspect(address, regularIdleTimeout)
-	return isAnswering
-}
-
 func (p *connectionPool) close() {
 	p.isClosed.Store(true)
 	p.mutex.Lock()
@@ -165,6 +167,13 @@ type pooledCall struct {
 	*transport.Call
 	conn     *connection
 	sendTime time.Time
+}
+
+// isLost reports whether the connection of call has been silent for maxSilence, or for timeout
+// without an acknowledgment. If the server's kernel acknowledges, a new connection would wait for the same process.
+func (call pooledCall) isLost(timeout time.Duration) bool {
+	stall := call.MeasureStall()
+	return stall >= maxSilence || stall >= timeout && !call.IsAcknowledged()
 }
 
 // start sends a request. It takes over one reference to payload, which may be nil.
@@ -194,6 +203,9 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	if errors.Is(err, ErrOverloaded) {
 		hasResult = call.MeasureActivity().LastSign.After(call.sendTime)
 	}
+	if hasResult {
+		p.budget.recordResult(err, now)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if hasResult {
@@ -201,12 +213,13 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
-	if _, isRefusal := errors.AsType[*Error](err); hasResult && (err == nil || isRefusal) {
+	if hasResult && isResponse(err) {
 		conn.answerTime = now
 	} else if hasResult {
 		conn.answerTime = time.Time{}
 	}
-	if !hasResult && now.Sub(conn.silenceStart) >= disconnectTimeout && call.DisconnectIfStalled(disconnectTimeout) {
+	if !hasResult && now.Sub(conn.silenceStart) >= disconnectTimeout && call.isLost(disconnectTimeout) {
+		call.Disconnect()
 		conn.silenceStart = time.Time{}
 	}
 	p.releaseLocked(conn, idleTimeout, now)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -52,6 +51,8 @@ type probeState struct {
 	address string
 	// pending is the probe in flight, if any.
 	pending pooledCall
+	// isDialCharged is true if the budget has paid a dial for pending.
+	isDialCharged bool
 	// sendTime and answerTime belong to the last probe that ended.
 	sendTime, answerTime time.Time
 	// isInconclusive marks a failure that an overload of either side can cause.
@@ -60,10 +61,8 @@ type probeState struct {
 	load *protocol.Load
 	// stallTime is when the head began to report a stall, or zero. A receipt resets it.
 	stallTime, receiptTime time.Time
-	// silenceStart is the send time of the first of consecutive probes that have timed out, or zero. A receipt resets it.
-	silenceStart time.Time
 	// watchers are notified when pending ends.
-	watchers []platform.Signal
+	watchers signalSet
 }
 
 // suspicion is the reason to believe that a server does not serve its requests. The zero
@@ -73,30 +72,11 @@ type suspicion struct {
 	since time.Time
 	// isSilent is false if the server answers and reports a stall.
 	isSilent bool
-	// earlierSilence is how long earlier probes had gone unanswered at since. Each timeout starts a new suspicion.
-	earlierSilence time.Duration
+	// refusal is causeStall unless the chain has refused an attempt.
+	refusal avoidanceCause
 }
 
 func (s suspicion) isZero() bool { return s.since.IsZero() }
-
-// probeIfQuiet sends a probe to address if interval has passed since quietStart, the last
-// receipt and the last probe, and notifies watcher when that ends. It returns the time by
-// which it must be called again.
-func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string, quietStart time.Time, interval time.Duration, now time.Time, watcher platform.Signal) time.Time {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	state := &chain.load.probes[serverRole]
-	dueTime := laterTime(quietStart, laterTime(state.receiptTime, state.answerTime)).Add(interval)
-	if state.address == address && state.answerTime.After(state.receiptTime) && serverRole == roleHead {
-		dueTime = laterTime(dueTime, state.answerTime.Add(min(state.computeBackoff(), r.maxProbeDelay)))
-	}
-	if now.Before(dueTime) {
-		return dueTime
-	}
-	r.probeServer(chain, serverRole, address)
-	state.addWatcher(watcher)
-	return now.Add(interval)
-}
 
 // computeBackoff returns the time without a probe that the last answer calls for. The probes
 // of thousands of clients would otherwise take the CPU that a busy head needs for their writes.
@@ -124,31 +104,48 @@ func (s *probeState) computeMoveTime(suspicionStart time.Time, usualDelay time.D
 	return laterTime(s.answerTime.Add(roundTrip), suspicionStart.Add(queueDelay+slowAnswerDelay))
 }
 
-// addWatcher ignores nil.
 func (s *probeState) addWatcher(watcher platform.Signal) {
-	if count := len(s.watchers); watcher != nil && s.pending.Call != nil && (count == 0 || s.watchers[count-1] != watcher) {
-		s.watchers = append(s.watchers, watcher)
+	if s.pending.Call != nil {
+		s.watchers.add(watcher)
 	}
 }
 
-// probeServer sends a probe to address, unless one is in flight.
+// probeHead probes a head at which the client has no attempt, if the budget admits that. It returns zero
+// if a probe is in flight, and otherwise the time for the next try. claim is nil for background work. The caller holds mutex.
+func (r *router) probeHead(chain *chainView, claim *budgetClaim, now time.Time) (retryTime time.Time) {
+	pool, state := r.topology.pool, &chain.load.probes[roleHead]
+	address := r.topology.locateServer(chain, roleHead)
+	if state.address == address && state.pending.Call != nil {
+		return time.Time{}
+	}
+	expense := placement.Dial
+	if pool.hasSession(address) {
+		expense = placement.Trial
+	}
+	if retryTime = pool.budget.withdraw(expense, claim, now); retryTime.IsZero() {
+		r.probeServer(chain, roleHead, address)
+		if state.isDialCharged = expense == placement.Dial && state.pending.Call != nil; state.isDialCharged {
+			pool.trackDial(state.pending)
+		}
+	}
+	return retryTime
+}
+
+// probeServer sends a probe to address, and abandons one to a former server of the role. The caller holds mutex.
 func (r *router) probeServer(chain *chainView, serverRole role, address string) {
 	t := r.topology
 	state := &chain.load.probes[serverRole]
 	if state.address != address {
-		*state = probeState{address: address, watchers: state.watchers}
+		if state.pending.Call != nil {
+			body, _ := t.pool.finish(state.pending, regularIdleTimeout)
+			body.Release()
+		}
+		*state = probeState{address: address, watchers: state.watchers, receiptTime: state.receiptTime}
 	}
-	if state.pending.Call != nil || t.pool.isClosed.Load() {
-		return
+	if !t.pool.isClosed.Load() {
+		state.isDialCharged = false
+		state.pending = t.pool.start(address, protocol.TypeTopology, t.encodeRequest(chain.projection.Load().ID().Number, 0), nil, r.wakeMonitor(chain, serverRole))
 	}
-	signal := t.runtime.NewSignal()
-	call := t.pool.start(address, protocol.TypeTopology, t.encodeRequest(chain.projection.Load().ID().Number, 0), nil, signal)
-	state.pending = call
-	timeout := r.timers[serverRole].SilenceTimeout()
-	t.runtime.Go(func() {
-		r.waitForProbe(chain, call, signal, timeout)
-		r.finishProbe(chain, serverRole, call)
-	})
 }
 
 // findQuietStart returns the time from which the lack of an answer to probe counts as silence.
@@ -158,35 +155,24 @@ func findQuietStart(probe pooledCall) time.Time {
 	return laterTime(probe.sendTime, laterTime(activity.LastSign, activity.NextNotice))
 }
 
-// waitForProbe returns once call has ended. It closes a connection that stays silent, since
-// a new one recovers from a partition at once, whereas TCP's retransmissions back off.
-func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform.Signal, timeout time.Duration) {
-	runtime := r.topology.runtime
-	for wasSilent := false; !call.IsDone(); {
-		now := runtime.Now()
-		quietTime := now.Sub(findQuietStart(call))
-		if quietTime < -disconnectTimeout {
-			quietTime = -quietTime // The clock has stepped back.
-		}
-		isSilent := quietTime >= timeout
-		if isSilent && !wasSilent {
-			chain.forEachWindow((*sendWindow).notifySearcher)
-		}
-		wasSilent = isSilent
-		wakeTime := now.Add(timeout - quietTime)
-		if isSilent {
-			wakeTime = now.Add(min(disconnectTimeout-quietTime, time.Second))
-		}
-		if quietTime >= disconnectTimeout {
-			call.DisconnectIfStalled(disconnectTimeout)
-			wakeTime = now.Add(recheckInterval)
-		}
-		waitWithGrace(context.Background(), runtime, signal, wakeTime, wakeTime.Add(maxGrace))
+// measureQuietTime returns the time since findQuietStart, which may be negative.
+func measureQuietTime(probe pooledCall, now time.Time) time.Duration {
+	quietTime := now.Sub(findQuietStart(probe))
+	if quietTime < -disconnectTimeout {
+		return -quietTime // The clock has stepped back.
 	}
+	return quietTime
 }
 
-func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall) {
-	t := r.topology
+// collectProbe applies the result of the probe in flight, if it has one.
+func (r *router) collectProbe(chain *chainView, serverRole role) {
+	t, state := r.topology, &chain.load.probes[serverRole]
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	call := state.pending
+	if call.Call == nil || !call.IsDone() {
+		return
+	}
 	quietStart := laterTime(call.sendTime, call.MeasureActivity().LastProgress)
 	var response protocol.TopologyResponse
 	body, err := t.pool.finish(call, regularIdleTimeout)
@@ -197,16 +183,8 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall)
 		err = t.observeResponse(call.conn.address, &response)
 	}
 	now := t.runtime.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	state := &chain.load.probes[serverRole]
-	if state.pending.Call != call.Call {
-		return // Another server has the role.
-	}
-	for _, watcher := range state.watchers {
-		watcher.Notify()
-	}
-	state.watchers = nil
+	state.watchers.notify()
+	state.watchers = signalSet{}
 	state.pending = pooledCall{}
 	if errors.Is(err, transport.ErrAbandoned) {
 		return
@@ -216,13 +194,13 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall)
 	state.hasFailed = err != nil
 	state.isInconclusive = isTimeout(err) || isLocalFailure(err)
 	state.load = response.Load
-	if !isTimeout(err) {
-		state.silenceStart = time.Time{}
-	} else if state.silenceStart.IsZero() {
-		state.silenceStart = call.sendTime
-	}
 	if err == nil {
 		r.timers[serverRole].ObserveSilence(now.Sub(quietStart))
+	}
+	// A chain that lacks members is not restarting, so its handshake delays no epoch.
+	isReadOnly := err == nil && chain.projection.Load() != nil && !hasWritableEpoch(chain)
+	if state.isDialCharged && (isReadOnly || isRefusedDial(err)) {
+		t.pool.budget.refund()
 	}
 	if serverRole == roleHead {
 		r.applyHeadProbe(chain, now)
@@ -232,58 +210,37 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall)
 // applyHeadProbe updates the chain's stall and avoidance from the probe that has just ended.
 func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 	state := &chain.load.probes[roleHead]
-	observePeakLatency(chain, state.measureDelay(), now)
-	r.outage.recordProbe(chain)
+	r.search.recordProbe(chain)
 	// A head of the first release does not say whether its chain commits.
 	mayBeStalled := !state.hasFailed && (state.load == nil || state.load.IsStalled)
 	if !mayBeStalled {
 		state.stallTime = time.Time{}
 	} else if state.stallTime.IsZero() {
 		state.stallTime = now
-		chain.forEachWindow((*sendWindow).notifySearcher)
 	}
-	switch {
+	switch a := &chain.load.avoidance; {
 	case state.hasFailed:
 	case state.load != nil && state.load.IsFull:
 		r.startAvoidance(chain, causeFull, now)
-	case r.mayStillBeSlow(chain, now):
-	case state.acceptsWrites() && chain.load.avoidance.needsProbe:
-		chain.load.avoidance = avoidance{}
+	case state.acceptsWrites() && (a.needsProbe || a.cause == causeSkipped):
+		*a = avoidance{}
 	}
-}
-
-// mayStillBeSlow reports whether appends should keep avoiding a chain whose head has just answered a probe. A starved head
-// answers at once while it is idle, so only its own report counts. Once the other chains are late too, its capacity is needed.
-func (r *router) mayStillBeSlow(chain *chainView, now time.Time) bool {
-	a, load := &chain.load.avoidance, chain.load.probes[roleHead].load
-	isStarved := load != nil && load.IsStarved && r.timers[roleHead].ProbeDelay() < minLateAge
-	return isStarved || a.cause == causeLatency && now.Sub(a.startTime).Abs() < a.minInterval/2
 }
 
 func (s *probeState) acceptsWrites() bool {
 	return !s.hasFailed && (s.load == nil || !s.load.IsStalled && !s.load.IsFull)
 }
 
-// assessServer reports whether the server at address is silent or stalled. A probe counts
-// as unanswered allowance later than usual. Without a suspicion, recheckTime is when one
-// may arise without a notification, or zero.
-func (r *router) assessServer(chain *chainView, serverRole role, address string, allowance time.Duration, now time.Time) (found suspicion, recheckTime time.Time) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	state := &chain.load.probes[serverRole]
-	if state.address != address {
-		return suspicion{}, time.Time{}
-	}
-	if probe := state.pending; probe.Call != nil {
-		quietStart := findQuietStart(probe)
-		recheckTime = quietStart.Add(r.timers[serverRole].SilenceTimeout() + allowance)
-		if !now.Before(recheckTime) && !probe.IsDone() {
-			found = suspicion{since: quietStart, isSilent: true}
-			if !state.silenceStart.IsZero() {
-				found.earlierSilence = quietStart.Sub(state.silenceStart).Abs()
-			}
-			return found, time.Time{}
+// assessProbes reports whether the server of state is silent or stalled. A probe counts as unanswered allowance later
+// than usual. recheckTime is when it will be, or noWakeTime. The caller holds mutex.
+func (r *router) assessProbes(state *probeState, serverRole role, allowance time.Duration, now time.Time) (found suspicion, recheckTime time.Time) {
+	recheckTime = noWakeTime
+	if probe := state.pending; probe.Call != nil && !probe.IsDone() {
+		remaining := r.timers[serverRole].SilenceTimeout() + allowance - measureQuietTime(probe, now)
+		if remaining <= 0 {
+			return suspicion{since: findQuietStart(probe), isSilent: true}, noWakeTime
 		}
+		recheckTime = now.Add(remaining)
 	}
 	if now.Sub(state.answerTime) < 2*r.maxProbeDelay {
 		found.since = state.stallTime

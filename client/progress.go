@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (
@@ -27,6 +28,8 @@ type progressAccount struct {
 	settled, current time.Duration
 	// member is the longest transfer from a member before the tail.
 	member time.Duration
+	// rate belongs to the rate queues that the write has left. It overlaps the other times.
+	rate time.Duration
 	// transferTime is how long bytes have moved on the connection of the attempt in flight.
 	transferTime                        time.Duration
 	longFailureCount, epochFailureCount int
@@ -54,76 +57,67 @@ func (a *progressAccount) settleFailure(hasNewerEpoch bool) {
 }
 
 func (e *exchange) measureProgressTime() time.Duration {
-	return e.progress.settled + e.progress.current + e.progress.member
+	return max(e.progress.settled+e.progress.current+e.progress.member, e.progress.rate+e.measureRateProgress())
 }
 
-// estimateResendTime returns what a second copy would cost. Waiting as long for the first
-// one at most doubles the delay.
-func (e *exchange) estimateResendTime() time.Duration {
-	if e.sizeBytes < placement.LargeBlobBytes {
+// estimateResendTime returns what a second copy of sizeBytes would cost, if the first has moved for
+// transferTime. Waiting as long for the first one at most doubles the delay.
+func estimateResendTime(sizeBytes int, transferTime time.Duration) time.Duration {
+	if sizeBytes < placement.LargeBlobBytes {
 		return 0
 	}
-	return max(placement.EstimateTransferTime(e.sizeBytes), e.progress.transferTime)
+	return max(placement.EstimateTransferTime(sizeBytes), transferTime)
 }
 
-// monitorCall probes the server of a call that is late, and updates e.suspicion and
-// e.progress. It returns the time by which it must be called again.
-func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
-	c := e.operation.client
-	sendTime := e.call.sendTime
-	address := e.call.conn.address
+// measureUsefulTime returns the time from sendTime to end, which is a sign of a running server. Once that has answered only
+// that it is unavailable, its notices and answers to probes promise nothing, so the time ends with its last service.
+func measureUsefulTime(activity transport.Activity, sendTime, end time.Time) time.Duration {
+	if activity.LastUnavailable.After(activity.LastService) && !activity.LastUnavailable.Before(sendTime) {
+		end = earlierTime(end, activity.LastService)
+	}
+	return max(0, end.Sub(sendTime))
+}
+
+// measureProgress returns how long bytes have moved for attempt, or a running server has held it. The caller holds mutex.
+func (r *router) measureProgress(attempt *lateAttempt, activity transport.Activity) time.Duration {
+	sendTime := attempt.call.sendTime
+	holdTime := min(measureUsefulTime(activity, sendTime, attempt.group.aliveTime), r.maxHoldTime)
+	return max(holdTime, measureUsefulTime(activity, sendTime, activity.LastProgress))
+}
+
+// reviewAttempt updates e.suspicion and e.progress for a late attempt. It returns the time by which it must be called again.
+func (e *exchange) reviewAttempt(now time.Time) (wakeTime time.Time) {
+	r := e.operation.client.router
 	activity := e.call.MeasureActivity()
-	e.progress.transferTime = max(0, activity.LastProgress.Sub(sendTime))
-
-	interval := min(max(e.probeDelay, now.Sub(sendTime)/4), c.router.maxProbeDelay)
-	quietStart := laterTime(sendTime, activity.LastSign)
-	if e.role == roleHead {
-		// A stalled head still answers polls and refuses other writes.
-		quietStart = laterTime(sendTime, activity.LastProgress)
-	}
-	wakeTime = c.router.probeIfQuiet(e.chain, e.role, address, quietStart, interval, now, e.operation.signal)
-	wakeTime = earlierTime(wakeTime, c.router.testIfQuiet(e.chain, e.call, now))
-	var recheckTime time.Time
-	e.suspicion, recheckTime = c.router.assessServer(e.chain, e.role, address, e.estimateResendTime(), now)
-	if recheckTime.After(now) {
-		wakeTime = earlierTime(wakeTime, recheckTime)
-	}
-
-	e.progress.current = max(e.progress.current, e.progress.transferTime)
-	if e.suspicion.isZero() {
-		holdTime := min(activity.LastSign.Sub(sendTime), (maxHoldMultiple-1)*c.timeout)
-		e.progress.current = max(e.progress.current, holdTime)
-	}
-	if e.window != nil && e.progress.current > 0 && e.suspicion.isZero() {
-		e.window.recordProgress(sendTime, sendTime.Add(e.progress.current))
-	}
-
-	// A server that answers its probes reports a newer epoch in them.
-	pollTime := laterTime(laterTime(sendTime, activity.LastProgress), e.suspicion.since).Add(e.pollDelay)
-	switch {
-	case e.suspicion.isZero() && activity.LastSign.After(sendTime):
-		e.unwatchChain()
-	case e.suspicion.isZero():
-	case now.Before(pollTime):
-		wakeTime = earlierTime(wakeTime, pollTime)
-	default:
-		e.watchChain()
+	e.progress.transferTime = measureUsefulTime(activity, e.call.sendTime, activity.LastProgress)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	e.suspicion, wakeTime = r.assessAttempt(e.chain, e.role, e.late, activity, now)
+	e.progress.current = r.measureProgress(e.late, activity)
+	if !e.chain.load.monitors[e.role].suspicion.isSilent {
+		return noWakeTime // Only a large attempt suspects its server later than the monitor does.
 	}
 	return wakeTime
 }
 
-// monitorQueue updates e.suspicion and e.progress for a write that waits for its window.
-func (e *exchange) monitorQueue(now time.Time) {
-	c := e.operation.client
-	e.progress.current = e.window.measureQueueProgress(&e.slot, e.queueTime)
-	e.suspicion, _ = c.router.assessServer(e.chain, roleHead, c.topology.locateServer(e.chain, roleHead), 0, now)
+// reviewQueue updates e.suspicion and e.progress for a write that waits for its window or its quota.
+func (e *exchange) reviewQueue(now time.Time) {
+	if e.isQueued() {
+		e.progress.current = e.window.measureQueueProgress(&e.slot, e.queueTime)
+	}
+	r := e.operation.client.router
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := &e.chain.load.probes[roleHead]; state.address == r.topology.locateServer(e.chain, roleHead) {
+		e.suspicion, _ = r.assessProbes(state, roleHead, 0, now)
+	}
 }
 
 // acquireWindow reports whether an attempt may start. A write that has waited fails instead
 // if its receipt would arrive after its context's deadline, since it would take the capacity
 // of one that can succeed, and leave a copy without a receipt.
 func (e *exchange) acquireWindow(now time.Time) bool {
-	if e.window == nil {
+	if e.window == nil || e.slot.isHeld {
 		return true
 	}
 	o := e.operation

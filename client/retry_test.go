@@ -354,12 +354,42 @@ func TestFinalErrorReportsAmbiguity(t *testing.T) {
 	}
 }
 
+// cancelingRuntime ends a wait with its context, as the operating system's runtime does. The scheduler examines a context only before a wait.
+type cancelingRuntime struct {
+	platform.Runtime
+	// selectingSignals are in a wait that a context can end.
+	selectingSignals signalSet
+}
+
+type cancelingSignal struct {
+	platform.Signal
+	runtime *cancelingRuntime
+}
+
+func (r *cancelingRuntime) NewSignal() platform.Signal {
+	return cancelingSignal{r.Runtime.NewSignal(), r}
+}
+
+func (s cancelingSignal) Wait(ctx context.Context, timeout time.Duration) bool {
+	if ctx.Done() != nil {
+		s.runtime.selectingSignals.add(s.Signal)
+		defer s.runtime.selectingSignals.remove(s.Signal)
+	}
+	return s.Signal.Wait(ctx, timeout)
+}
+
 func TestCancellationIsReported(t *testing.T) {
-	runMock(t, 1, func(m *mockCluster, c *Client) {
+	runMock(t, 1, func(m *mockCluster, _ *Client) {
+		runtime := &cancelingRuntime{Runtime: m.process}
+		c, err := New(platform.Inject(Config{Endpoints: listAddresses(listServers(m.clusterMap))}, runtime, m.sockets))
+		m.requireSuccess(err)
 		m.chains[0].servers[0].process.SetPaused(true)
 		ctx, cancel := context.WithCancel(t.Context())
-		m.scheduler.After(time.Second, cancel)
-		_, err := c.Append(ctx, "camera", []byte("frame"))
+		m.scheduler.After(time.Second, func() {
+			cancel()
+			runtime.selectingSignals.notify()
+		})
+		_, err = c.Append(ctx, "camera", []byte("frame"))
 		expectCode(t, err, ErrUnavailable)
 		if !errors.Is(err, context.Canceled) || m.scheduler.Now() > 1200*time.Millisecond {
 			t.Errorf("error = %v after %v, expected context.Canceled after 1s", err, m.scheduler.Now())

@@ -20,6 +20,12 @@ const (
 	// times their number, which leaves the next head's processor to the requests that cannot move. A smaller spread is omitted.
 	pollSpreadPerConnection      = 10 * time.Millisecond
 	minPollSpread, maxPollSpread = 500 * time.Millisecond, 6 * time.Second
+	// The appends that wait at an avoided chain are woken together at most once in moveInterval.
+	moveInterval = 250 * time.Millisecond
+	// A small append that could have moved, and has waited minOverloadLatency for its receipt, indicates that no chain
+	// does better. The next ones will be as late, so no head is probed for overloadDelayMultiple times that latency.
+	minOverloadLatency    = 500 * time.Millisecond
+	overloadDelayMultiple = 2
 )
 
 // avoidanceCause is the reason why an append leaves a chain.
@@ -30,11 +36,12 @@ const (
 	causeFailure
 	causeOverload
 	causeFull
-	causeLatency
+	// causeSkipped marks a chain that a search has examined before it found another. It still gets the appends whose first choice it is.
+	causeSkipped
 )
 
 // avoidanceRules says how long appends avoid a chain at least, and whether they return only
-// after a probe has shown that it recovered. A new epoch ends any avoidance, and a receipt any but that for latency.
+// after a probe has shown that it recovered. A new epoch or a receipt ends any avoidance.
 var avoidanceRules = [...]struct {
 	duration   time.Duration
 	needsProbe bool
@@ -43,23 +50,26 @@ var avoidanceRules = [...]struct {
 	causeFailure:  {time.Second, false},
 	causeOverload: {200 * time.Millisecond, false},
 	causeFull:     {5 * time.Second, true},
-	// A chain takes about that long to remove a slow member.
-	causeLatency: {4 * time.Second, true},
+	causeSkipped:  {regularIdleTimeout, false},
 }
 
 // router holds the state behind one client's placement decisions. It is safe for
-// concurrent use. A task that holds its mutex may take the locks of pollers, windows, the
+// concurrent use. A task that holds its mutex may take the locks of pollers, windows, waiters, the
 // topology and the pool.
 type router struct {
 	topology      *topology
 	maxProbeDelay time.Duration
+	// maxHoldTime bounds what a running server that holds a request adds to Config.Timeout.
+	maxHoldTime time.Duration
 
 	mutex  sync.Mutex
 	timers [roleCount]placement.ProbeTimer
-	budget placement.RetryBudget
 	// congestion decides when to leave a chain that answers, but late.
 	congestion placement.CongestionDetector
-	outage     outage
+	search     search
+	// No head is probed for overloadDelay after overloadTime.
+	overloadTime  time.Time
+	overloadDelay time.Duration
 	// ranking caches the result for rankedPrefix and rankedMap, since most clients
 	// use one prefix.
 	ranking      []uint32
@@ -76,13 +86,13 @@ type chainLoad struct {
 	avoidance         avoidance
 	nextRecoveryProbe time.Time
 	// pollTime, unless zero, is when the client looks for a successor of pollEpoch.
-	pollTime    time.Time
-	pollEpoch   uint64
-	congestion  placement.ChainCongestion
-	peakLatency latencyPeak
-	// faultTime is that of the last answer while appends avoided the chain for a stall.
-	faultTime time.Time
-	probes    [roleCount]probeState
+	pollTime   time.Time
+	pollEpoch  uint64
+	congestion placement.ChainCongestion
+	// moveTime is when the waiting appends were last told to move.
+	moveTime time.Time
+	probes   [roleCount]probeState
+	monitors [roleCount]monitor
 }
 
 // avoidance keeps appends away from a chain while it stays in epoch. The zero value is none.
@@ -100,16 +110,8 @@ func isAvoided(chain *chainView, now time.Time) bool {
 	return (a.needsProbe || now.Before(a.endTime)) && chain.projection.Load().ID().Number == a.epoch
 }
 
-// observePeakLatency omits the delay of a stall that appends have left for another chain. That was a fault of
-// this chain and no general overload, so it must not keep appends from moving here later. The caller holds router.mutex.
-func observePeakLatency(chain *chainView, latency time.Duration, now time.Time) {
-	load := &chain.load
-	if load.avoidance.cause == causeStall && isAvoided(chain, now) {
-		load.faultTime = now
-	}
-	if latency < now.Sub(load.faultTime).Abs() {
-		load.peakLatency.observe(latency, now)
-	}
+func isAvoidedForFault(chain *chainView, now time.Time) bool {
+	return isAvoided(chain, now) && chain.load.avoidance.cause != causeSkipped
 }
 
 // rankChains returns the read-only ranking of prefix.
@@ -152,7 +154,11 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 		if isExcluded(index) {
 			return placement.Condition{IsImpaired: true}
 		}
-		return r.describeChain(r.topology.findChain(ranking[index]), now)
+		chain := r.topology.findChain(ranking[index])
+		if index == 0 && chain.load.avoidance.cause == causeSkipped {
+			chain.load.avoidance = avoidance{}
+		}
+		return r.describeChain(chain, now)
 	})
 	for isExcluded(index) {
 		index++ // Every chain is impaired, and Choose returned 0.
@@ -195,7 +201,7 @@ func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time)
 	if mayBeReplaced {
 		r.schedulePoll(chain, now)
 	}
-	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead))
+	r.probeHead(chain, nil, now)
 }
 
 // schedulePoll makes the client look for a newer epoch of a chain that its appends avoid.
@@ -229,28 +235,38 @@ func (r *router) releaseChain(chain *chainView, sizeBytes int) {
 	chain.load.inFlightBytes -= sizeBytes
 }
 
-// recordReceipt notes that chain answered a write after latency.
-func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Duration, now time.Time) {
+func (r *router) measureOverloadDelay(now time.Time) time.Duration {
+	return r.overloadDelay - now.Sub(r.overloadTime).Abs()
+}
+
+// measureDialDelay returns how much longer an append that has suspected its chain since then must wait for a
+// dial, because an overload of the servers or of this process explains the delay. The caller holds mutex.
+func (r *router) measureDialDelay(since, now time.Time) time.Duration {
+	delay := max(r.measureOverloadDelay(now), r.topology.pool.budget.measureLagDelay(now))
+	return min(delay, placement.MaxLagDelay-now.Sub(since).Abs())
+}
+
+// recordReceipt notes that chain answered a write of class after latency.
+func (r *router) recordReceipt(chain *chainView, class waiterClass, sizeBytes int, latency time.Duration, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if class == classSmallMovable && latency >= minOverloadLatency {
+		r.overloadTime, r.overloadDelay = now, max(r.measureOverloadDelay(now), min(overloadDelayMultiple*latency, placement.MaxLagDelay))
+	}
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
-	r.budget.Deposit()
-	r.outage.recordReceipt(chain)
-	if sizeBytes < placement.LargeBlobBytes {
-		chain.load.peakLatency.discount(latency, now)
-		observePeakLatency(chain, latency, now)
-	}
-	if chain.load.avoidance.cause != causeLatency {
-		chain.load.avoidance = avoidance{}
-	}
+	r.search.receiptChain, r.search.receiptTime = chain, now
+	chain.load.avoidance = avoidance{}
 	chain.load.probes[roleHead].stallTime = time.Time{}
-	chain.load.probes[roleHead].silenceStart = time.Time{}
 	chain.load.probes[roleHead].receiptTime = now
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	// A backlog spreads over the chains by itself. Moves would only lengthen the interval until
 	// the next one, which the client needs once the backlog is gone.
-	if !chain.smallWindow.hasBacklog() {
-		r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)
+	if chain.smallWindow.hasBacklog() || !r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64) {
+		return
+	}
+	// The next chain is likely to need a connection.
+	if !r.topology.pool.budget.withdraw(placement.Dial, nil, now).IsZero() {
+		chain.load.congestion = placement.ChainCongestion{}
 	}
 }
 
@@ -290,25 +306,31 @@ func (r *router) findAvoidanceStart(chain *chainView, now time.Time) time.Time {
 	return chain.load.avoidance.startTime
 }
 
-// avoidChain steers appends away from chain. After a failure or an overload that takes a
-// token of the retry budget, which covers every append that leaves the chain meanwhile.
-// Without a token it returns false, and a failure starts an outage, whose moves need an answer instead.
-func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Time) bool {
+// avoidChain steers appends away from chain.
+func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	needsToken := cause != causeStall && cause != causeFull
-	if !isAvoided(chain, now) && needsToken && !r.budget.Withdraw(now) {
-		if cause == causeFailure {
-			r.outage.start(now)
-		}
-		return false
-	}
 	r.startAvoidance(chain, cause, now)
-	return true
+}
+
+// admitMove is avoidChain for an append that has found another chain. One token of the budget covers every append
+// that leaves while chain is avoided. It returns zero if the append may move, and otherwise the time for the next try.
+func (r *router) admitMove(chain *chainView, cause avoidanceCause, now time.Time) (retryTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isAvoidedForFault(chain, now) {
+		if retryTime = r.topology.pool.budget.withdraw(placement.Move, &budgetClaim{}, now); retryTime.IsZero() {
+			r.startAvoidance(chain, cause, now)
+		}
+	} else if now.Sub(chain.load.moveTime).Abs() >= moveInterval {
+		chain.load.moveTime = now
+		chain.waiters.notifyMovable()
+	}
+	return retryTime
 }
 
 func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time.Time) {
-	if isAvoided(chain, now) {
+	if isAvoidedForFault(chain, now) {
 		return
 	}
 	if cause == causeFailure {
@@ -319,5 +341,6 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 		epoch: chain.projection.Load().ID().Number, cause: cause, startTime: now, endTime: now.Add(addJitter(r.topology.runtime, rule.duration)),
 		minInterval: rule.duration, needsProbe: rule.needsProbe,
 	}
-	chain.forEachWindow((*sendWindow).notifyWaiters)
+	chain.load.moveTime = now
+	chain.waiters.notifyMovable()
 }

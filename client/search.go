@@ -1,126 +1,198 @@
 package client
 
-// This file searches for a chain that takes an append whose own chain does not.
+// This file searches for a chain that takes the appends whose own chain does not. See journal/client-budget.md.
 
 import (
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 )
 
 const (
 	// alternativeLifetime is how long a probe's answer shows that a chain takes appends.
 	alternativeLifetime = time.Second
-	// Several chains rarely fail at once, and a pause of all must not multiply connections.
-	// So a search probes a second chain after secondProbeMultiple silence timeouts, and one
-	// more for each searchInterval.
-	secondProbeMultiple = 6
-	searchInterval      = 1500 * time.Millisecond
+	// The search waits for a silent chain for placement.DialInterval, and for visitTimeoutMultiple silence timeouts.
+	visitTimeoutMultiple = 4
+	// A head whose queue is longer than maxAlternativeDelay is an alternative only if the search finds no other.
+	maxAlternativeDelay = 100 * time.Millisecond
 )
 
-// searchScope is what one call of findAlternative examines: rankCount ranks from startRank, modulo
-// the length of the ranking. It ends at probeLimit chains that may still take writes.
-type searchScope struct {
-	startRank, rankCount, probeLimit int
+// search examines one chain at a time for all appends of a client. It continues until a receipt, so
+// that a few silent chains hide no later one. router.mutex guards it.
+type search struct {
+	searchPass
+	// The last receipt came from receiptChain, which may be nil.
+	receiptChain *chainView
+	receiptTime  time.Time
+	claim        budgetClaim
 }
 
-// selectScope also returns when the scope grows. The caller holds mutex.
-func (r *router) selectScope(ranking []uint32, suspected suspicion, now time.Time) (scope searchScope, growthTime time.Time) {
-	if o := &r.outage; o.isActive() {
-		if o.searchedChain != nil {
-			if rank := slices.Index(ranking, o.searchedChain.id); rank >= 0 {
-				scope = searchScope{rank, 1, 1}
-			}
-		}
-		return scope, now.Add(recheckInterval)
-	}
-	// A search continues where that of the earlier suspicions ended. Otherwise a few silent chains would hide all later ones.
-	scope = searchScope{int(suspected.earlierSilence / searchInterval), len(ranking), 1 + int(now.Sub(suspected.since)/searchInterval)}
-	growthTime = suspected.since.Add(secondProbeMultiple * r.timers[roleHead].SilenceTimeout())
-	if !now.Before(growthTime) {
-		scope.probeLimit++
-		growthTime = now.Add(recheckInterval)
-	}
-	return scope, growthTime
+// searchPass is the part of a search that starts anew after a receipt.
+type searchPass struct {
+	startTime time.Time
+	// chain is being examined, and may be nil. hasProbe is true once this visit has sent or found a probe.
+	chain    *chainView
+	hasProbe bool
+	// visitCount is the index in the ranking of the next chain, modulo its length.
+	visitCount int
+	skipped    []*chainView
 }
 
-// findAlternative returns the index in ranking of a chain that does better than one that has
-// been suspected. isExcluded marks the indexes to skip. If there is
-// none yet it returns -1, and the caller tries again at retryTime or when watcher is notified.
+// searchRequest is one append's view of the search.
+type searchRequest struct {
+	ranking   []uint32
+	suspected suspicion
+	// isExcluded marks the indexes in ranking that the append cannot move to.
+	isExcluded func(index int) bool
+	// searcher is nil for an append that only uses what another one has found.
+	searcher platform.Signal
+}
+
+// recordProbe returns the search to a skipped chain that takes writes, since an answer can outlast its visit.
+func (s *search) recordProbe(chain *chainView) {
+	if isUsable(chain) && slices.Contains(s.skipped, chain) && !isUsable(s.chain) {
+		s.chain, s.hasProbe = chain, true
+	}
+}
+
+func hasWritableEpoch(chain *chainView) bool {
+	projection := chain.projection.Load()
+	return projection != nil && projection.IsWritable()
+}
+
+// isUsable reports whether the last probe of chain has ended, and has shown that it takes writes. chain may be nil.
+func isUsable(chain *chainView) bool {
+	if chain == nil {
+		return false
+	}
+	state := &chain.load.probes[roleHead]
+	return state.pending.Call == nil && !state.answerTime.IsZero() && state.acceptsWrites() && hasWritableEpoch(chain)
+}
+
+// findAlternative returns the index in the ranking of a chain that does better than the suspected one. If there
+// is none yet it returns -1, and the caller tries again at retryTime or when it is notified.
 //
 // The evidence is the answer to a probe that was sent during the suspicion. It counts only
 // from computeMoveTime on. So nothing moves if every server is paused or overloaded, or if this
 // client's own link or processor is.
-//
-// An outage is one suspicion of all appends, whose evidence counts at once. The search then neither
-// reads nor starts an avoidance, since each avoided chain costs further probes and polls.
-func (r *router) findAlternative(ranking []uint32, suspected suspicion, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int, retryTime time.Time) {
+func (r *router) findAlternative(request searchRequest, now time.Time) (index int, retryTime time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isOutage := r.outage.isActive()
-	if isOutage {
-		suspected = suspicion{since: r.outage.startTime, isSilent: true}
-	}
-	suspicionStart := suspected.since
-	age := now.Sub(suspicionStart)
-	scope, retryTime := r.selectScope(ranking, suspected, now)
-	var unusable []*chainView
-	for offset := 0; offset < scope.rankCount && scope.probeLimit > 0; offset++ {
-		index := (scope.startRank + offset) % len(ranking)
-		chain := r.topology.findChain(ranking[index])
-		if isExcluded(index) {
-			continue
-		}
-		state := &chain.load.probes[roleHead]
-		address := r.topology.locateServer(chain, roleHead)
-		if !isOutage && r.describeChain(chain, now).IsImpaired {
-			// The next regular probe of a chain that was slow may be seconds away.
-			if chain.load.avoidance.cause == causeLatency && isAvoided(chain, now) && state.sendTime.Before(suspicionStart) {
-				r.probeServer(chain, roleHead, address)
-				state.addWatcher(watcher)
+	s := &r.search
+	if index = s.findRank(request); index >= 0 && !now.Before(r.findMoveTime(s.chain, request.suspected, now)) {
+		for _, skipped := range s.skipped {
+			if skipped != s.chain {
+				r.startAvoidance(skipped, causeSkipped, now)
 			}
-			continue
 		}
-		lifetime := alternativeLifetime
-		if !isOutage && state.load != nil && state.load.IsStalled {
-			// Most stalls are one slow sync.
-			lifetime = min(max(age/2, recheckInterval, state.computeBackoff()), lifetime)
+		s.skipped = nil
+		return index, now
+	}
+	if request.searcher == nil {
+		return -1, noWakeTime
+	}
+	if s.startTime.Before(request.suspected.since) && !s.receiptTime.Before(s.startTime) {
+		// The chain of the last receipt needs no new connection.
+		s.searchPass = searchPass{startTime: now, chain: s.receiptChain}
+		s.claim = budgetClaim{}
+	}
+	for range 2 * len(request.ranking) {
+		if s.findRank(request) >= 0 {
+			if retryTime = r.visitChain(request, now); !retryTime.IsZero() {
+				return -1, retryTime
+			}
+			if !slices.Contains(s.skipped, s.chain) {
+				s.skipped = append(s.skipped, s.chain)
+			}
 		}
-		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < lifetime
+		s.chain, s.hasProbe = r.topology.findChain(request.ranking[s.visitCount%len(request.ranking)]), false
+		// The first pass omits the chains that are known to be impaired.
+		if s.visitCount < len(request.ranking) && (isAvoided(s.chain, now) || isReadOnly(s.chain)) {
+			s.chain = nil
+		}
+		s.visitCount++
+	}
+	return -1, now.Add(moveInterval)
+}
+
+func isReadOnly(chain *chainView) bool {
+	return chain.projection.Load() != nil && !hasWritableEpoch(chain)
+}
+
+// findRank returns the index of chain in the ranking, or -1 if the append cannot move there.
+func (s *search) findRank(request searchRequest) (index int) {
+	if s.chain == nil {
+		return -1
+	}
+	if index = slices.Index(request.ranking, s.chain.id); index >= 0 && request.isExcluded(index) {
+		return -1
+	}
+	return index
+}
+
+// findExpiryTime returns when the last answer of chain stops being evidence. It is in the past if there is none.
+func (r *router) findExpiryTime(chain *chainView, suspected suspicion, now time.Time) time.Time {
+	state := &chain.load.probes[roleHead]
+	isBeforeSuspicion := suspected.refusal == causeStall && state.sendTime.Before(suspected.since)
+	if isBeforeSuspicion || state.answerTime.After(now) || state.address != r.topology.locateServer(chain, roleHead) {
+		return time.Time{}
+	}
+	lifetime := alternativeLifetime
+	if state.load != nil && state.load.IsStalled {
+		// Most stalls are one slow sync.
+		lifetime = min(max(now.Sub(suspected.since)/2, recheckInterval, state.computeBackoff()), lifetime)
+	}
+	// The searcher of a starved process wakes late, and must still find the answer.
+	return state.answerTime.Add(lifetime + min(r.topology.pool.budget.measureLagDelay(now), 2*maxGrace))
+}
+
+// findMoveTime returns when the last answer of chain lets a suspected append move there, or noWakeTime.
+func (r *router) findMoveTime(chain *chainView, suspected suspicion, now time.Time) time.Time {
+	switch state := &chain.load.probes[roleHead]; {
+	case !now.Before(r.findExpiryTime(chain, suspected, now)) || !state.acceptsWrites() || !hasWritableEpoch(chain):
+		return noWakeTime
+	case suspected.refusal != causeStall:
+		return now
+	default:
+		return state.computeMoveTime(suspected.since, r.timers[roleHead].ProbeDelay())
+	}
+}
+
+// visitChain probes search.chain if that is due. It returns when it must be called again, or zero if the search must advance.
+//
+// Only a prompt answer or a failure ends a visit early. A late answer indicates an overload, to which further connections would add.
+func (r *router) visitChain(request searchRequest, now time.Time) (retryTime time.Time) {
+	s := &r.search
+	state := &s.chain.load.probes[roleHead]
+	silenceTimeout := r.timers[roleHead].SilenceTimeout()
+	visitTimeout := max(placement.DialInterval, visitTimeoutMultiple*silenceTimeout)
+	if state.pending.Call == nil || state.address != r.topology.locateServer(s.chain, roleHead) {
+		moveTime, expiryTime := r.findMoveTime(s.chain, request.suspected, now), r.findExpiryTime(s.chain, request.suspected, now)
+		isPrompt := state.answerTime.Sub(state.sendTime) < max(silenceTimeout, maxAlternativeDelay)
+		isQueued := state.load != nil && state.load.QueueDelay > maxAlternativeDelay && moveTime.After(now)
 		switch {
-		case !suspected.isSilent && age < chain.load.peakLatency.measure(now)-minLateAge:
-			// Overloaded heads report stalls in turn, and a move would only send the write again.
-			retryTime = earlierTime(retryTime, now.Add(minLateAge))
-		case !isFresh:
-			r.probeServer(chain, roleHead, address)
-			state.addWatcher(watcher)
-			unusable = append(unusable, chain)
-		case isOutage:
-			if state.acceptsWrites() && hasWritableEpoch(chain) {
-				return index, now
-			}
-		case state.hasFailed && !state.isInconclusive:
-			r.startAvoidance(chain, causeFailure, now)
-			r.outage.recordFailure(chain, now)
-			continue
-		case !state.acceptsWrites():
-			retryTime = earlierTime(retryTime, state.answerTime.Add(lifetime))
-			unusable = append(unusable, chain)
-		default:
-			readyTime := state.computeMoveTime(suspicionStart, r.timers[roleHead].ProbeDelay())
-			if !now.Before(readyTime) {
-				for _, skipped := range unusable {
-					r.startAvoidance(skipped, causeStall, now)
-				}
-				return index, now
-			}
-			retryTime = earlierTime(retryTime, readyTime)
+		case !s.hasProbe:
+		case state.hasFailed:
+			return time.Time{}
+		case !isUsable(s.chain) && (isPrompt || !now.Before(expiryTime)), isQueued && isPrompt:
+			return time.Time{}
 		}
-		scope.probeLimit--
+		if now.Before(expiryTime) {
+			return earlierTime(moveTime, expiryTime)
+		}
+		if delay := r.measureDialDelay(earlierTime(s.startTime, request.suspected.since), now); delay > 0 && request.suspected.refusal == causeStall && !r.topology.pool.hasSession(r.topology.locateServer(s.chain, roleHead)) {
+			return now.Add(delay)
+		}
+		if retryTime = r.probeHead(s.chain, &s.claim, now); !retryTime.IsZero() {
+			return retryTime
+		}
 	}
-	if isOutage {
-		return -1, r.advanceOutageSearch(ranking, now)
+	s.hasProbe = true
+	state.addWatcher(request.searcher)
+	if remaining := visitTimeout - now.Sub(state.pending.sendTime).Abs(); remaining > 0 {
+		return now.Add(remaining)
 	}
-	return -1, retryTime
+	return time.Time{}
 }

@@ -11,6 +11,8 @@ import (
 // the time in a queue that advances, and the time that the head will take afterwards. See journal/backlog-order.md.
 var queueJoinDelays = [...]time.Duration{400 * time.Millisecond, time.Second, 3 * time.Second}
 
+const minStandbyBackoff = 500 * time.Millisecond
+
 // standby is an append's position in the window of a chain other than its active one.
 type standby struct {
 	rank  int
@@ -24,7 +26,7 @@ type standby struct {
 func (f *failover) balanceBacklog(now time.Time) (wakeTime time.Time) {
 	if !f.candidates[f.active].isQueued() {
 		f.releaseStandbys()
-		return now.Add(maxWait)
+		return noWakeTime
 	}
 	wakeTime = f.addDueStandbys(now)
 	index := slices.IndexFunc(f.standbys, func(s standby) bool { return s.chain.selectWindow(f.sizeBytes).isGranted(&s.slot) })
@@ -44,59 +46,72 @@ func (f *failover) balanceBacklog(now time.Time) (wakeTime time.Time) {
 }
 
 // addDueStandbys returns when the next one is due. A queue that stands still gets none,
-// since every server may be paused.
+// since every server may be paused. The interval between failed tries doubles.
 func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
 	headDelay := c.window.estimateHeadDelay(now)
 	if c.progress.current+headDelay == 0 {
-		return now.Add(maxWait)
+		c.window.watchAdvance(&c.slot)
+		return noWakeTime
 	}
 	for _, delay := range queueJoinDelays[len(f.standbys):] {
 		delay -= headDelay
 		if dueTime := c.queueTime.Add(delay); now.Before(dueTime) {
 			return dueTime
 		}
-		if c.progress.current < delay/2 || !c.window.hasBacklog() || !f.addStandby(now) {
-			break
+		if missing := delay/2 - c.progress.current; missing > 0 {
+			if c.window.isAdvancing(windowDelay, now) {
+				return now.Add(2 * missing)
+			}
+			c.window.watchAdvance(&c.slot)
+			return noWakeTime
+		}
+		if !c.window.hasBacklog() || !f.addStandby(now) {
+			if !now.Before(f.standbyRetryTime) {
+				f.standbyBackoff = max(2*f.standbyBackoff, minStandbyBackoff)
+				f.standbyRetryTime = now.Add(f.standbyBackoff)
+			}
+			return f.standbyRetryTime
 		}
 	}
-	return now.Add(maxWait)
+	return noWakeTime
 }
 
-// addStandby selects the first usable chain at which the append does not wait yet. It returns
-// false if there is none, or if that chain's epoch is not known yet: a granted slot must be usable at once.
+// addStandby selects the first usable chain at which the append does not wait yet, and prefers one that has a connection.
+// It returns false if it has to connect first: a granted slot must be usable at once.
 func (f *failover) addStandby(now time.Time) bool {
+	t := f.router.topology
+	var unconnected []*chainView
 	for rank, id := range f.ranking {
 		if f.isExcluded(rank) || slices.ContainsFunc(f.standbys, func(s standby) bool { return s.rank == rank }) {
 			continue
 		}
-		chain := f.router.topology.findChain(id)
-		switch {
-		case f.router.isImpaired(chain, now):
-		case chain.projection.Load() != nil:
+		switch chain := t.findChain(id); {
+		case chain.projection.Load() == nil || !t.pool.hasSession(t.locateServer(chain, roleHead)):
+			unconnected = append(unconnected, chain)
+		case !f.router.isImpaired(chain, now):
 			added := standby{rank: rank, chain: chain}
 			chain.selectWindow(f.sizeBytes).enqueue(&added.slot, f.operation, f.sizeBytes)
 			f.standbys = append(f.standbys, added)
 			return true
-		case f.router.probeProjection(chain, now, f.operation.signal):
-			return false
 		}
 	}
+	f.router.connectToFirst(unconnected, now, f.operation.signal)
 	return false
 }
 
-// probeProjection asks the head of chain for its epoch, and notifies watcher when that ends. It
-// returns false instead if a recent probe has not yielded one.
-func (r *router) probeProjection(chain *chainView, now time.Time, watcher platform.Signal) (isPending bool) {
+// connectToFirst probes the first of chains that is neither impaired nor has failed a
+// recent probe, if the budget admits that. It notifies watcher when the probe ends.
+func (r *router) connectToFirst(chains []*chainView, now time.Time, watcher platform.Signal) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	state := &chain.load.probes[roleHead]
-	if now.Sub(state.answerTime).Abs() < recoveryProbeInterval {
-		return false
+	for _, chain := range chains {
+		if state := &chain.load.probes[roleHead]; !isAvoidedForFault(chain, now) && !isReadOnly(chain) && now.Sub(state.answerTime).Abs() >= recoveryProbeInterval {
+			r.probeHead(chain, nil, now)
+			state.addWatcher(watcher)
+			return
+		}
 	}
-	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead))
-	state.addWatcher(watcher)
-	return true
 }
 
 func (f *failover) releaseStandbys() {

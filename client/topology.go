@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,8 @@ type chainView struct {
 	// Small writes have their own window, so that they do not wait for a large one's receipt.
 	smallWindow, largeWindow sendWindow
 	readers                  chainReaders
+	waiters                  chainWaiters
+	rateQueues               rateQueues
 	// load belongs to the router.
 	load chainLoad
 }
@@ -68,11 +71,6 @@ func (c *chainView) selectWindow(sizeBytes int) *sendWindow {
 		return &c.largeWindow
 	}
 	return &c.smallWindow
-}
-
-func (c *chainView) forEachWindow(visit func(*sendWindow)) {
-	visit(&c.smallWindow)
-	visit(&c.largeWindow)
 }
 
 func selectMember(projection *cluster.Projection, serverRole role) cluster.Member {
@@ -245,6 +243,16 @@ func (t *topology) observeMap(next *cluster.Map) {
 	t.mutex.Unlock()
 	if isNewer {
 		t.mapPoller.notifyWatchers()
+		t.notifyWaiters()
+	}
+}
+
+// notifyWaiters wakes the calls that wait for any chain.
+func (t *topology) notifyWaiters() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(t.chains)) {
+		t.chains[id].waiters.notifyAll()
 	}
 }
 
@@ -264,6 +272,7 @@ func (t *topology) observeProjection(next *cluster.Projection) {
 	for current := chain.projection.Load(); supersedesProjection(&m.Chains[next.Chain], next, current); current = chain.projection.Load() {
 		if chain.projection.CompareAndSwap(current, next) {
 			chain.poller.notifyWatchers()
+			chain.waiters.notifyAll()
 		}
 	}
 }

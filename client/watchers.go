@@ -33,3 +33,9 @@ func (s *signalSet) remove(signal platform.Signal) {
 	s.signals = s.signals[:last]
 	delete(s.indexes, signal)
 }
+
+func (s *signalSet) notify() {
+	for _, signal := range s.signals {
+		signal.Notify()
+	}
+}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"container/heap"
 	"sync"
 	"time"
@@ -23,8 +22,6 @@ const (
 	// writes queue at a head for at most maxSmallWindowDelay.
 	maxSmallWindowGrowth, maxLargeWindowGrowth = 2, 4
 	maxSmallWindowDelay                        = time.Second
-	// A window grows by minWindowBytes for each mean latency that its oldest write has waited, up to maxAgeBytes. See journal/backlog-order.md.
-	maxAgeBytes = 6 * minWindowBytes
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
 	// A queue below minBacklogBytes does not justify a connection to another chain. Thousands of
@@ -43,8 +40,8 @@ type sendWindow struct {
 	minBytes      int
 	inFlightBytes int
 	waiters       indexedheap.Heap[*windowWaiter]
-	// searcher is the one waiter that looks for another chain on behalf of all, or nil.
-	searcher *windowWaiter
+	// advanceWatchers are notified of the next receipt.
+	advanceWatchers signalSet
 	// slotCounts has the number of held or queued slots of each caller of a gateway. A caller's
 	// first write does not wait, so no other caller's backlog delays it.
 	slotCounts map[admission.Tag]int
@@ -54,8 +51,6 @@ type sendWindow struct {
 	activeTime time.Duration
 	// meanLatency rises faster than it falls.
 	meanLatency time.Duration
-	// meanByteSeconds is the mean of each write's latency divided by its size.
-	meanByteSeconds float64
 }
 
 // windowSlot is a write's share of a sendWindow, or its position in the queue. The zero
@@ -91,17 +86,7 @@ func newLargeWindow() sendWindow {
 
 // hasCapacity reports whether a write may start. It may overshoot the window.
 func (w *sendWindow) hasCapacity() bool {
-	return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes+w.computeAgeBytes()
-}
-
-// computeAgeBytes returns what the wait of the oldest write adds to the window. Most of a saturated head's queue is in
-// arrival order, so a client's share follows its window, and an old backlog needs a larger one to catch up.
-func (w *sendWindow) computeAgeBytes() int {
-	if len(w.waiters) == 0 || w.meanLatency == 0 {
-		return 0
-	}
-	wait := max(w.lastAdvance.Sub(w.waiters[0].operation.startTime), 0)
-	return int(min(minWindowBytes*float64(wait)/float64(w.meanLatency), maxAgeBytes))
+	return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes
 }
 
 // acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
@@ -126,8 +111,8 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 	default:
 		w.inFlightBytes += slot.sizeBytes - slot.waiter.sizeBytes
 	}
-	if w.searcher == slot.waiter {
-		w.searcher = nil
+	if slot.waiter != nil {
+		w.advanceWatchers.remove(o.signal)
 	}
 	slot.waiter = nil
 	slot.isHeld = true
@@ -166,8 +151,8 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.searcher == slot.waiter {
-		w.searcher = nil
+	if slot.waiter != nil {
+		w.advanceWatchers.remove(slot.waiter.operation.signal)
 	}
 	switch {
 	case slot.waiter == nil:
@@ -180,9 +165,9 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	if latency > 0 {
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += max((latency-w.meanLatency)/4, (latency-w.meanLatency)/16)
-		byteSeconds := latency.Seconds() / float64(slot.sizeBytes)
-		w.meanByteSeconds = (3*cmp.Or(w.meanByteSeconds, byteSeconds) + byteSeconds) / 4
 		w.advance(now.Add(-latency), now)
+		w.advanceWatchers.notify()
+		w.advanceWatchers = signalSet{}
 	}
 	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
@@ -263,31 +248,18 @@ func (w *sendWindow) getMeanLatency() time.Duration {
 	return w.meanLatency
 }
 
-// claimSearch reports whether the queued slot is the searcher, which it becomes if there is none.
-func (w *sendWindow) claimSearch(slot *windowSlot) bool {
+// isAdvancing reports whether the window has advanced within maxDelay.
+func (w *sendWindow) isAdvancing(maxDelay time.Duration, now time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.searcher = cmp.Or(w.searcher, slot.waiter)
-	return w.searcher == slot.waiter
+	return now.Sub(w.lastAdvance).Abs() < maxDelay
 }
 
-// notifySearcher reports a new suspicion. Waking every waiter of a large backlog could
-// starve the process of CPU, and so cause further suspicions.
-func (w *sendWindow) notifySearcher() {
+// watchAdvance notifies the queued slot's operation of the next receipt.
+func (w *sendWindow) watchAdvance(slot *windowSlot) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.searcher != nil {
-		w.searcher.operation.signal.Notify()
-	}
-}
-
-// notifyWaiters lets the queued writes reconsider their chain.
-func (w *sendWindow) notifyWaiters() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, waiter := range w.waiters {
-		waiter.operation.signal.Notify()
-	}
+	w.advanceWatchers.add(slot.waiter.operation.signal)
 }
 
 // Precedes implements indexedheap.Element.

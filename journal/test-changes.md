@@ -266,3 +266,12 @@ These had become weaker after 0e7f4830, and are restored:
 | `TestR5MemberThatCannotWriteMarksAcknowledgesNothing` | Its syncs failed only from the start of an epoch. The case within an epoch is back |
 | `TestProblemsComeFirstInLargeCluster` | It expected 0 healthy chains without a quorum, so nothing checked the count. It also expects 231 with one |
 | Restore seeds, streams | A reported omission excused missing frames in the read without `AllowIncomplete` too |
+
+### The client's budget
+
+These follow [the design](client-budget.md).
+
+- Seven tests of `slowchain_test.go` and their six mutants went with the late moves, which are deleted: an append in flight no longer leaves a chain that answers and commits. The scenario `slow-member` keeps its limits. The file's other tests are unchanged, in `failover_test.go`.
+- `TestRetryBudgetRefills` is now `TestBudgetRefills`, with the new, smaller capacity.
+- `TestCancellationIsReported` has the same limit. Its runtime now ends a wait with its context, as the real one does. The scheduler's does not, so the test had depended on a waiting call's timers.
+- `TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval` states its delay of 800 ms, whose constant is gone.

@@ -60,7 +60,6 @@ var openBugs = []bug{
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
 	{id: "backlog-1", unreproduced: "`taskset -c 0-7 chainstore scenario duplicates backlog` shows it"},
-	{id: "copies-1", unreproduced: "`chainstore scenario surge links-300-full` shows it"},
 	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true},
 
 	// Clients and tools

@@ -49,35 +49,38 @@ var _ = registerMutants([]mutant{
 	{"P5", "CPU tests do not back off", testID{"internal/server/membership", "TestCPUIsTestedOnlyAfterRepeatedDelaysAndThenLessOften"}, []edit{
 		{"server/membership/slow.go", "max(2*t.backoff,", "max(t.backoff,"},
 	}},
-	{"P5", "An append waits for a slow chain", testID{"client", "TestAppendsLeaveAChainThatAnswersFarLaterThanAnother"}, []edit{
-		{"../client/failover.go", "wakeTime = earlierTime(wakeTime, f.leaveIfLate(now))", ""},
+	{"P5", "A late receipt stops no probe", testID{"client", "TestLateReceiptsStopProbesAndDials"}, []edit{
+		{"../client/router.go", "latency >= minOverloadLatency", "latency < 0"},
 	}},
-	{"P5", "A late append moves to a chain that is as slow", testID{"client", "TestAppendsStayWhileEveryChainIsSlow"}, []edit{
-		{"../client/slowchain.go", "case state.measureDelay() > maxLatency:", "case false:"},
+	{"P5", "A starved client dials at once", testID{"client", "TestStarvedClientDelaysItsSearchForALimitedTime"}, []edit{
+		{"../client/operation.go", "p.budget.recordLag(lag, now)", ""},
 	}},
-	{"P5", "A late append moves to a chain that was as slow a moment ago", testID{"client", "TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo"}, []edit{
-		{"../client/slowchain.go", "if age < peakLatencyMultiple*", "if age < 0*"},
+	{"P5", "A client that hears no server closes its connections", testID{"client", "TestCutOffClientDialsRarelyAndKeepsItsConnections"}, []edit{
+		{"../client/monitor.go", "timeout = maxSilence //", "timeout += 0 //"},
 	}},
-	{"P5", "A stalled append moves to a chain that was as slow a moment ago", testID{"client", "TestAppendDoesNotMoveToAChainThatWasSlowAMomentAgo"}, []edit{
-		{"../client/search.go", "case !suspected.isSilent && age <", "case false && age <"},
+	{"P5", "A client that hears no server dials in a burst", testID{"client", "TestCutOffClientDialsRarelyAndKeepsItsConnections"}, []edit{
+		{"client/placement/budget.go", "\t\tb.DelayDials(now)\n", ""},
 	}},
-	{"P5", "An append waits for a starved head", testID{"client", "TestLateAppendMovesOnlyIfItsHeadReportsACause"}, []edit{
-		{"../client/slowchain.go", "state.load.IsStarved ||", "false ||"},
+	{"P5", "Every refused call sets a timer", testID{"client", "TestWaitingCallsSleepThroughAnOutage"}, []edit{
+		{"../client/breaker.go", "b.err, noWakeTime", "b.err, now.Add(maxBackoff)"},
 	}},
-	{"P5", "A large append waits for a slow chain", testID{"client", "TestConcurrentLargeAppendsLeaveASlowChain"}, []edit{
-		{"../client/slowchain.go", "latency == 0 ||", "latency >= 0 ||"},
+	{"P5", "A server that only refuses extends deadlines", testID{"client", "TestRefusalsOfOtherCallsExtendNoDeadline"}, []edit{
+		{"../client/progress.go", "end = earlierTime(end, activity.LastService)", ""},
+	}},
+	{"P5", "Writes under a rate quota retry in any order", testID{"client", "TestWritesUnderARateQuotaGoOldestFirstAtItsRate"}, []edit{
+		{"../client/ratequeue.go", "if !queue.waiting.join(&e.rate.position, e.operation) {", "if !queue.waiting.join(&e.rate.position, e.operation) && e.callCount > 0 {"},
 	}},
 	{"P5", "All clients connect to the next head at once", testID{"client", "TestClientsOfABusyServerSpreadTheirSearchesForItsSuccessor"}, []edit{
 		{"../client/router.go", "spread >= minPollSpread", "spread < 0"},
 	}},
-	{"P5", "Each append of an outage probes further chains", testID{"client", "TestRestartOfAFleetCostsFewDialsAndConnections"}, []edit{
-		{"../client/search.go", "if o := &r.outage; o.isActive() {", "if o := &r.outage; false {"},
+	{"P5", "The search of an outage ignores the budget", testID{"client", "TestRestartOfAFleetCostsFewDialsAndConnections"}, []edit{
+		{"../client/probe.go", "pool.budget.withdraw(expense, claim, now)", "(time.Time{})"},
 	}},
-	{"P5", "The search of an outage ignores a late answer", testID{"client", "TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval"}, []edit{
-		{"../client/probe.go", "r.outage.recordProbe(chain)", ""},
+	{"P5", "The search is not woken by an answer", testID{"client", "TestStallTimeoutOfFastChainIsShort"}, []edit{
+		{"../client/search.go", "state.addWatcher(request.searcher)", ""},
 	}},
 	{"P5", "The search starts at the first chain after each timeout", testID{"client", "TestAppendFindsTheOnlyChainThatIsNotPaused"}, []edit{
-		{"../client/search.go", "int(suspected.earlierSilence / searchInterval)", "0"},
+		{"../client/search.go", " && !s.receiptTime.Before(s.startTime)", ""},
 	}},
 	{"P5", "A refused dial marks a write as a retry", testID{"client", "TestRefusedDialDoesNotMarkAPinnedAppendAsARetry"}, []edit{
 		{"../client/errors.go", "if isDialFailure(err) || platform.IsCertificateError(err) {", "if platform.IsCertificateError(err) {"},

@@ -39,18 +39,31 @@ func findSocket(conn Conn) *tcpConn {
 	return nil
 }
 
+// DialHooks lets the caller of DialWithRetries follow and limit it. Each field may be nil.
+type DialHooks struct {
+	// AdmitRetry decides whether a further attempt starts.
+	AdmitRetry func() bool
+	// OnAccept is called once the server's kernel has accepted the connection, before any TLS handshake.
+	OnAccept func()
+}
+
 // DialWithRetries is network.Dial for a link whose round trip may exceed timeout. The first attempt runs for up to
 // MaxLinkDelay or until ctx ends. The kernel's retransmissions back off, so a new attempt accompanies it after
 // each timeout. Any network but TCP and TLS gets one plain Dial.
-func DialWithRetries(ctx context.Context, network Network, address string, timeout time.Duration) (Conn, error) {
+func DialWithRetries(ctx context.Context, network Network, address string, timeout time.Duration, hooks DialHooks) (Conn, error) {
 	d := newDialer(timeout, MaxLinkDelay)
+	d.hooks = hooks
 	switch system := network.(type) {
 	case TCP:
 		return system.connect(ctx, d, address)
 	case TLS:
 		return system.connect(ctx, d, address)
 	}
-	return network.Dial(address, timeout)
+	conn, err := network.Dial(address, timeout)
+	if err == nil && hooks.OnAccept != nil {
+		hooks.OnAccept()
+	}
+	return conn, err
 }
 
 // DialSocket opens a TCP connection. timeout starts once the host's addresses are known.
@@ -65,6 +78,7 @@ type dialer struct {
 	connect func(ctx context.Context, network, address string) (net.Conn, error)
 	// The first attempt has totalTimeout. Each later one has timeout, which is also their interval.
 	timeout, totalTimeout time.Duration
+	hooks                 DialHooks
 }
 
 // dialResult is the outcome of a connection attempt.
@@ -103,7 +117,9 @@ func (d dialer) dial(ctx context.Context, address string) dialResult {
 				return result
 			}
 		case <-ticks:
-			go func() { deliverResult(ctx, retries, d.dialAddresses(ctx, addresses, port, d.timeout)) }()
+			if d.hooks.AdmitRetry == nil || d.hooks.AdmitRetry() {
+				go func() { deliverResult(ctx, retries, d.dialAddresses(ctx, addresses, port, d.timeout)) }()
+			}
 		case <-ctx.Done():
 			return dialResult{err: &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}}
 		}
@@ -159,6 +175,9 @@ func (d dialer) openSocket(ctx context.Context, address string) (*tcpConn, error
 	result := d.dial(ctx, address)
 	if result.err != nil {
 		return nil, result.err
+	}
+	if d.hooks.OnAccept != nil {
+		d.hooks.OnAccept()
 	}
 	socket := newTCPConn(result.conn)
 	socket.connectDuration = result.duration

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -59,6 +60,24 @@ func TestDialSucceedsWithinItsTimeoutAfterAPartition(t *testing.T) {
 			}
 			return 0
 		}), 10*time.Second)
+	})
+}
+
+func TestDialStartsNoRetryThatItsCallerRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 6500 * time.Millisecond
+		var attemptCount atomic.Int64
+		d := newMockDialer(MaxLinkDelay, 0, func(address string) time.Duration {
+			if strings.HasPrefix(address, firstAddress.String()) {
+				attemptCount.Add(1)
+			}
+			return roundTrip
+		})
+		d.hooks.AdmitRetry = func() bool { return false }
+		expectDial(t, d, roundTrip)
+		if actual := attemptCount.Load(); actual != 1 {
+			t.Errorf("%d attempts, expected 1", actual)
+		}
 	})
 }
 

@@ -98,25 +98,3 @@ func TestProbeTimerFollowsLatencyAndSilences(t *testing.T) {
 	expectAfterResponses(1000, 1, 15, 10)
 	expectAfterResponses(100, 300, 600, 600)
 }
-
-func TestRetryBudgetRefills(t *testing.T) {
-	var budget RetryBudget
-	now := time.Unix(1000, 0)
-	expectTokens := func(expected int) {
-		t.Helper()
-		actual := 0
-		for budget.Withdraw(now) {
-			actual++
-		}
-		if actual != expected {
-			t.Errorf("tokens = %d, expected %d", actual, expected)
-		}
-	}
-	expectTokens(budgetCapacity)
-	for range 25 {
-		budget.Deposit()
-	}
-	expectTokens(2)
-	now = now.Add(6 * time.Second)
-	expectTokens(3)
-}

@@ -39,6 +39,8 @@ type Client struct {
 	network platform.Network
 	address string
 	token   string
+	// DialHooks applies to every dial. Set it before the first call.
+	DialHooks platform.DialHooks
 	// roundTrip is the time.Duration of the last SetRoundTrip.
 	roundTrip atomic.Int64
 
@@ -52,6 +54,8 @@ type session struct {
 	conn   *Conn   // nil while dialing
 	unsent []Frame // queued while dialing
 	calls  map[uint64]*Call
+	// isAccepted is true once only the TLS handshake remains of the dial. It needs no lock.
+	isAccepted atomic.Bool
 	// connectCall, unless nil, has no request and ends with the dial.
 	connectCall *Call
 	// helloCalls have no request either, and end when the hello is answered and isNegotiated is set.
@@ -60,6 +64,10 @@ type session struct {
 	// lastProgress is the time of the last notice, or of the last part of a large response.
 	lastResponse, lastProgress time.Time
 	nextNotice                 time.Time
+	// lastTransfer is lastProgress without the notices.
+	lastTransfer time.Time
+	// lastReply and lastUnavailable are the times of the last such responses to calls for data.
+	lastReply, lastUnavailable time.Time
 	cancelDial                 context.CancelFunc
 	connectTime                time.Time
 	// transferStart is the first progress after the last answered call, or zero. The transfer
@@ -77,15 +85,26 @@ type Activity struct {
 	LastProgress time.Time
 	// NextNotice is the time until which a busy server has announced that it may be quiet.
 	NextNotice time.Time
+	// LastService is when a large frame last moved, or a call for data last got a reply.
+	LastService time.Time
+	// LastUnavailable is when a call for data was last refused as unavailable or for its epoch.
+	LastUnavailable time.Time
 }
 
 func (s *session) measureActivity() Activity {
-	activity := Activity{s.lastResponse, s.lastProgress, s.nextNotice}
+	activity := Activity{s.lastResponse, s.lastProgress, s.nextNotice, s.lastTransfer, s.lastUnavailable}
+	if s.lastReply.After(activity.LastService) {
+		activity.LastService = s.lastReply
+	}
 	if s.conn == nil {
 		return activity
 	}
-	if written := s.conn.getLastPartialWrite(); written.After(activity.LastProgress) {
+	written := s.conn.getLastPartialWrite()
+	if written.After(activity.LastProgress) {
 		activity.LastProgress = written
+	}
+	if written.After(activity.LastService) {
+		activity.LastService = written
 	}
 	if activity.LastProgress.After(activity.LastSign) {
 		activity.LastSign = activity.LastProgress
@@ -358,23 +377,6 @@ func (c *Client) DisconnectIfSilent(duration time.Duration) {
 	}
 }
 
-// MeasureStall returns how long the connection of call has been silent, beyond the delay of a slow link.
-// It is zero while the connection is being opened, and may be negative.
-func (call *Call) MeasureStall() time.Duration {
-	call.client.mutex.Lock()
-	defer call.client.mutex.Unlock()
-	return call.session.measureStall(call.client.runtime.Now())
-}
-
-// DisconnectIfStalled fails every call on the connection of call if MeasureStall has reached duration.
-func (call *Call) DisconnectIfStalled(duration time.Duration) (isStalled bool) {
-	isStalled = call.MeasureStall() >= duration
-	if isStalled {
-		call.client.endSession(call.session, ErrTimeout)
-	}
-	return isStalled
-}
-
 // Disconnect fails every call in flight. A later call connects again.
 func (c *Client) Disconnect() {
 	c.mutex.Lock()
@@ -386,7 +388,14 @@ func (c *Client) Disconnect() {
 }
 
 func (c *Client) runSession(ctx context.Context, s *session) error {
-	stream, err := platform.DialWithRetries(ctx, c.network, c.address, dialTimeout)
+	hooks := c.DialHooks
+	hooks.OnAccept = func() {
+		s.isAccepted.Store(true)
+		if c.DialHooks.OnAccept != nil {
+			c.DialHooks.OnAccept()
+		}
+	}
+	stream, err := platform.DialWithRetries(ctx, c.network, c.address, dialTimeout, hooks)
 	if err != nil {
 		return err
 	}
@@ -437,8 +446,19 @@ func (c *Client) recordResponse(s *session, header Header, body *buffer.Buffer, 
 		body.Release()
 		return nil
 	}
+	if call.requestType != protocol.TypeTopology {
+		s.recordOutcome(err, now)
+	}
 	call.setResult(body, err)
 	return call
+}
+
+func (s *session) recordOutcome(err error, now time.Time) {
+	if err == nil {
+		s.lastReply = now
+	} else if errors.Is(err, protocol.Unavailable) || errors.Is(err, protocol.WrongEpoch) {
+		s.lastUnavailable = now
+	}
 }
 
 // readResponse is Conn.ReadFrame that records the progress of a large body.
@@ -457,7 +477,8 @@ func (c *Client) readResponse(s *session, conn *Conn) (Header, *buffer.Buffer, e
 		}
 		if len(remaining) > 0 && header.BodyBytes > readBufferBytes {
 			c.mutex.Lock()
-			s.recordProgress(c.runtime.Now())
+			s.lastTransfer = c.runtime.Now()
+			s.recordProgress(s.lastTransfer)
 			c.mutex.Unlock()
 		}
 	}

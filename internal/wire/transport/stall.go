@@ -1,0 +1,50 @@
+package transport
+
+// This file tells a client whether a new connection could do better than a silent one.
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+)
+
+// MeasureStall returns how long the connection of call has been silent, beyond the delay of a slow link.
+// It is zero while the connection is being opened, and may be negative.
+func (call *Call) MeasureStall() time.Duration {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	return call.session.measureStall(call.client.runtime.Now())
+}
+
+// IsAcknowledged reports whether the peer's kernel has acknowledged every byte on the connection of
+// call, or has closed its receive window. It is false if the platform does not tell.
+func (call *Call) IsAcknowledged() bool {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	if call.session.conn == nil {
+		return false
+	}
+	socket, isSocket := platform.FindConnSocket(call.session.conn.stream)
+	if !isSocket {
+		return false
+	}
+	state := socket.MeasureSendState()
+	return state.AcknowledgedBytes > 0 && (state.BacklogBytes == 0 || !state.IsWindowOpen)
+}
+
+// Disconnect fails every call on the connection of call with ErrTimeout.
+func (call *Call) Disconnect() { call.client.endSession(call.session, ErrTimeout) }
+
+// AbandonDial is Disconnect if the server's host has not answered the dial for call.
+func (call *Call) AbandonDial() {
+	if call.IsConnecting() && !call.session.isAccepted.Load() {
+		call.Disconnect()
+	}
+}
+
+// HasSession reports whether a call would start without a further dial.
+func (c *Client) HasSession() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session != nil
+}

@@ -1,0 +1,86 @@
+# Waiting must not create work
+
+## Problem
+
+At the peak load, on 103 machines at 39% of their capacity, a cut of 10 s between the clients and the servers made 8,625 appends fail with 9,000 clients, and 124,000 with 20,000.
+Clients dialed up to 83,000 times a second. On one machine, `duplicates backlog` collapsed on 8 cores, and passed in 4 s if the client did not react to delay at all.
+
+Every late call had its own timers. It woke about ten times a second, probed, searched a growing number of chains, polled the other members after 4 s, and reconnected after 5 s.
+Refused calls retried twice a second each. Five mechanisms had their own limits: the search, the outage's search, the late moves, the pollers and the dialer's retries. Nothing bounded their sum.
+
+**The rule: the work that a client causes, in itself and in the servers, does not grow with its delay, its waiting calls or the number of chains.**
+
+## Design
+
+| Question | Before | Now |
+| --- | --- | --- |
+| Who watches a late attempt? | Its own call | One task for each chain and role (`monitor.go`). The call sets one timer, and then sleeps until a result, a new epoch or map, another chain or its deadline |
+| Who retries at a dead or sealed head? | Every call, behind a breaker | The oldest. The others have no timer |
+| Who looks for another chain? | Every call in flight, and one of the queued | One call per chain and size class, with one position for the whole client (`search.go`). It replaces the widening search and the outage's search |
+| When does a refused append move? | At once, within a budget of moves | Once the search has an answer. That costs one round trip, which the next chain's epoch needed anyway |
+| What limits dials? | Each mechanism | One budget (`placement.Budget`): a burst of 4, then one per 1.2 s and one per 10 receipts |
+| What if no server answers? | The search widened | Dials are 1.2 s apart, or 2 s if no host accepts them. Each replaces the last, so at most one becomes a connection |
+| When is a silent connection replaced? | After 5 s | After 5 s if the server's kernel does not acknowledge and some other server answers. Otherwise after 12 s |
+| What shows an overload? | Peaks of each chain's latency | A receipt after 0.5 s for an append that could have moved stops probes and dials for twice that time. A late timer stops dials for 16 times its lag. Both end after 6 s |
+| What extends a deadline? | Any notice or answer | The same, but only until the last reply or moved byte if the server has since refused a call as unavailable |
+| In which order do writes pass a rate quota? | Whichever retried first | Oldest first (`ratequeue.go`). Each receipt admits two more, and counts as progress for all |
+
+The budget charges a dial 1 token, a move of all waiting appends 0.5, a refused dial or a trial 0.125, and a probe 0.01. A poll that finds a newer epoch is refunded, or a client with keys on 20 failed heads would need 20 s.
+Scarce tokens go to the caller that has waited longest. Work that no call waits for, such as a map refresh or the probe of an avoided chain, leaves the others a reserve.
+
+Not charged: the dial that a call itself needs, and the at most two hedges of a read.
+
+Deleted: the late moves of `slowchain.go` with their latency peaks, `outage.go`, the widening search and `computeAgeBytes`. The standbys stay: no other rule drains a backlog evenly ([flow-control.md](flow-control.md#draining-a-backlog)).
+A queued append still wakes when its queue starts to advance, when each standby is due, and at doubling intervals while it cannot get one.
+
+## Options
+
+These are single runs on a shared VM, whose host took up to 50% of the cores, so only large differences count.
+
+**A cut of 10 s**, with 100 clients of 20 chains and TLS. The limits are 10 dials and 3 new connections per client.
+
+| Client, cumulative | Dials | New connections |
+| --- | --- | --- |
+| 0e7f4830 | 33.7 | 12.7 |
+| Monitors, one search, one budget with 1.3 s between unanswered dials | 10.2, 11.0 | 7.0, 5.2 |
+| A dial replaces the last; a reconnection delays the next dial; a standby prefers a connected chain | 10.9 | 4.2 |
+| 2 s after a dial that no host accepts; new appends skip the chains that the search has skipped | 8.0 | 3.1 |
+| Moves for congestion need a token, and the rules for an overload | 7.6 | 2.3 |
+
+The wrong guess was that the number of dials decides the connections. The pending dials do: the kernel retransmits each, so all of them succeed within a second of the link's return.
+
+One interval cannot serve both cases. With 19 of 20 chains paused, an append must find the last within 30 s, which allows 1.2 s per dial with the polls in between. That gives 9 dials in a cut before any reconnection.
+A paused server's kernel accepts the dial, and a cut link accepts none, so that selects the interval.
+
+**`duplicates backlog`**, 20,000 clients on 8 cores.
+
+| Client, cumulative | Backlog, s | Steal |
+| --- | --- | --- |
+| 0e7f4830 | Collapse | |
+| Monitors, search and budget | 27.9 | Not measured |
+| A late timer delays dials | 4.9, 14.9, 7.4 | Not measured |
+| A late receipt stops probes | Twice no verdict in 60 s; 15.8 | About 50% |
+| It also delays dials and polls | 19.7, 8.6, 10.3 | 34, 18, 18% |
+| A prototype that looks for another chain only during an append's first 300 ms, and then sleeps for 4 s | 6.5 | Not measured |
+
+A budget alone was not enough: its burst is 4 dials, and 20,000 clients that each spend one are too many. The prototype's window mostly closed because its timers were late, so the lag is now the explicit signal.
+The window itself was rejected. With it, an append that meets two impaired chains waits 4 s, and one on a client with a lag of 20 ms does so for a single paused head.
+
+## Mistakes
+
+- Two chains that answered probes and refused writes passed an append back and forth without a pause. It now returns to a chain 250 ms after it left at the earliest.
+- With strict turns, only the oldest of 20 pollers got a dial in each round of retries, and the last found its epoch after 5 s. Turns now apply only while tokens are scarce, and the retries have jitter.
+- A starved searcher woke after its evidence had expired, and each reconnection started its delay anew, so it never moved. The evidence now lasts longer under lag, and the delay counts from the start of the search.
+- Calls that waited for the breaker took a slot of the window first. Each then woke the next for ever. The breaker now comes first.
+
+## Not built
+
+- **A shorter maximum for TCP's retransmission timeout** would let a kept connection resume without a handshake. It needs Linux 6.15, and repeats segments on a slow link.
+- **Opening the new connection before closing the old** costs the same handshake, and one more dial for each 2 s of a cut.
+
+## Costs
+
+- An append no longer leaves a chain that answers and commits, but slowly. It waits for its receipt, and later appends leave after three late ones.
+- Behind two silent chains, an append waits 1.2 to 2 s instead of 0.1 s. Each further silent chain adds as much.
+- For up to 6 s after an overload, or while the client's own timers are late, an append waits that much longer for a silent head, unless a connection to another exists and no receipt was late.
+- A connection that a proxy has lost is replaced after 12 s instead of 5 s.
