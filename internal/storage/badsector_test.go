@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -158,8 +159,9 @@ func TestDiskWithAnUnreadableBatchGetsNoSegmentAndRecoversAfterRepair(t *testing
 func TestFailedDiskRecoversWhileItsTaskWaits(t *testing.T) {
 	runArchiveMachine(t, 1, func(m *archiveMachine) {
 		id, fetch := m.startWithDamagedPack(time.Minute)
-		results := make(chan error)
-		go func() { results <- m.ReceivePack(id, fetch) }()
+		var transfer sync.WaitGroup
+		defer transfer.Wait()
+		transfer.Go(func() { _ = m.ReceivePack(id, fetch) }) // Its write may meet the errors.
 		synctest.Wait()
 		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
 			if operation == memoryfilesystem.OperationSync && strings.HasPrefix(path, m.config.ArchiveDirectories[0]) {
@@ -175,6 +177,5 @@ func TestFailedDiskRecoversWhileItsTaskWaits(t *testing.T) {
 		m.clearFault()
 		time.Sleep(3 * time.Second)
 		m.expectArchiveDiskState(protocol.DiskHealthy)
-		_ = <-results // Its write may have met the errors.
 	})
 }
