@@ -238,7 +238,10 @@ A model that wrote none of these tests diagnosed the seeds. Each passes on its c
 | 9290027118 at 0e7f4830 | A power loss brought a deleted segment back, so the declaration was rightly refused | The loss ends once every server has the batch intact. It then excuses no later operation and no gap in a replica |
 | 9400000125 at 33d01117 | A seal was committed 2 ms after a different bit was flipped in each copy. The batch counted as lost, and the servers merged it | **Stricter:** such a batch is no loss, and must be restored |
 | 9411000132 of `TestSeedsWithALostMarkedBatch` at db165972 | R19 forbade a name on its new owner, although its only record was lost and waived | That is allowed, as it was on the same chain |
+| 9411000334 of `TestSeedsWithALostLoneSurvivor` at db165972 | An intact record in a torn write did not count as a copy | It counts once it has survived a power loss, since the device then has it |
 | 9411000005, 9411000042 of `TestRestoreSeeds` at db165972 | A corrupted upload of a pack without a record was the only copy. Restores now use such packs, so a read is `unavailable` until the declaration (R26) | Accepted before the waiver, with that message, for a receipt that no wait covered and no intact object has, if its chain has such an object. After the waiver the check is unchanged |
+
+Seed 9415000102 of `TestMirrorEventSeeds` at 62fe4f1f is the product's: with 12 damaged logs and several generations, a waiver took about 150 s. Its limit of 120 s is unchanged.
 
 Counting the files that a power loss can bring back was rejected: without that power loss the batch is lost, and the operator must declare it.
 

@@ -123,7 +123,7 @@ func holdsBatch(m *machine, id batchID) (isHeld bool) {
 
 // holdsSalvagedRecord reports whether a segment of m has the metadata of batch id and the payload of its
 // record expected intact. Salvage writes such a batch although the payloads of other records are invalid.
-// The remains of a torn write do not count, since the server has never synced them.
+// The remains of a torn write count only if they have survived a power loss, since the server has never synced them.
 func holdsSalvagedRecord(m *machine, id batchID, expected receiptKey) (isHeld bool) {
 	for _, directory := range m.directories {
 		m.disks.VisitDurable(formatLogPath(directory, id.log), func(path string, data []byte) {
@@ -131,7 +131,7 @@ func holdsSalvagedRecord(m *machine, id batchID, expected receiptKey) (isHeld bo
 				return
 			}
 			_, start := parseSegmentPath(path)
-			if start > id.logRange.Start || id.logRange.End > start+min(uint64(len(data)), m.ledger.syncedLengths[path]) {
+			if start > id.logRange.Start || id.logRange.End > start+min(uint64(len(data)), m.ledger.findPersistedLength(path)) {
 				return
 			}
 			b, err := batch.DecodeMetadata(data[id.logRange.Start-start:], id.log, id.logRange.Start)
@@ -158,7 +158,7 @@ func (s *simulation) holdsIndexedPayload(m *machine, id batchID, expected receip
 				isIndexed = isIndexed || isIndexOfRecord(data, id.logRange, expected)
 			case "segment":
 				_, start := parseSegmentPath(path)
-				if start <= position && position+expected.length <= start+min(uint64(len(data)), m.ledger.syncedLengths[path]) {
+				if start <= position && position+expected.length <= start+min(uint64(len(data)), m.ledger.findPersistedLength(path)) {
 					isIntact = isIntact || checksum.Compute(data[position-start:][:expected.length]) == expected.checksum
 				}
 			}

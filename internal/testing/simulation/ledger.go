@@ -32,6 +32,8 @@ type ledger struct {
 	copies map[batchID][]syncedCopy
 	// syncedLengths holds, by segment path, the end of the last write whose sync succeeded.
 	syncedLengths map[string]uint64
+	// survivedLengths holds, by segment path, its length after the last power loss. Those bytes are on the device without a sync.
+	survivedLengths map[string]uint64
 	// damagedRanges holds, by segment path, the file ranges that a fault corrupted.
 	damagedRanges map[string]rangeset.Set
 	// damagedBatches are those of which a fault corrupted a copy in a pack.
@@ -65,8 +67,13 @@ func newLedger() ledger {
 		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
 		damagedPackBlocks: map[packStart]rangeset.Set{}, inheritableDamage: map[string]rangeset.Set{}, syncedLengths: map[string]uint64{},
 		syncedRanges: map[cluster.EpochID]rangeset.Set{}, marks: map[cluster.EpochID]uint64{}, markPaths: map[string]bool{},
-		writtenMarks: map[cluster.EpochID]uint64{},
+		writtenMarks: map[cluster.EpochID]uint64{}, survivedLengths: map[string]uint64{},
 	}
+}
+
+// findPersistedLength returns the length of the segment at path that a sync or a power loss has shown to be on the device.
+func (l *ledger) findPersistedLength(path string) uint64 {
+	return max(l.syncedLengths[path], l.survivedLengths[path])
 }
 
 func (l *ledger) addCopy(b storedBatch, syncTime time.Duration) {

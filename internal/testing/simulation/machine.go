@@ -254,6 +254,11 @@ func (s *simulation) cutPower(m *machine) {
 	m.host.PowerOff()
 	s.killServer(m)
 	m.disks.Crash(s.Random)
+	m.disks.VisitDurable("/", func(path string, data []byte) {
+		if classifyFile(path) == "segment" {
+			m.ledger.survivedLengths[path] = uint64(len(data))
+		}
+	})
 }
 
 // findCallerID identifies the task that has requested the current operation on a log disk of m.
