@@ -18,14 +18,13 @@
 | Repeated passes instead of watchers | They forget how often a file was staged, so a file that is rewritten in each cycle would be uploaded each time | |
 | A restart | Comparing every stored run reads the instrument's whole disk twice. Asking only whether the marker's object exists would take a new run at an old path for stored | A local record of 16 bytes: a digest of the paths and versions that `Sync` stored. It is written after the marker's receipt |
 | A refused run | A retry reads the whole run to compute its list | It is repeated only once that digest changes, with a delay that doubles up to 1 h |
-| Memory | One budget for all runs would let a file on a hung mount block the others | 96 MiB for each of at most 8 runs |
+| Memory | One budget for all runs would let a file on a hung mount block the others | 96 MiB for each of at most 8 runs, or an equal share of a lower limit |
 
 The same digest finds late files: the stored runs are listed again and again, in 2.5% of a core for all of them.
 
 ## Limits
 
 - A run that is moved out of the root is finished only if it has a watcher or a pass at that moment. Otherwise `sync` reports that it has vanished.
-- A write through a memory mapping on tmpfs changes no version, so it is not found after the marker is stored. `compare` finds it.
 - A run that the instrument writes to the path of a stored one is refused until it is renamed.
 
 `TestSyncRuns` covers refused, blocked and abandoned runs beside one slot, renames, late files, and a kill during each of 6 runs. NFS, SMB, Windows and macOS are not tested.

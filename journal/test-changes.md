@@ -278,3 +278,4 @@ These follow [the design](client-budget.md).
 - `TestRetryBudgetRefills` is now `TestBudgetRefills`, with the new, smaller capacity.
 - `TestCancellationIsReported` has the same limit. Its runtime now ends a wait with its context, as the real one does. The scheduler's does not, so the test had depended on a waiting call's timers.
 - `TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval` states its delay of 800 ms, whose constant is gone.
+- `TestRunIdentity/lost_list` required `data lost` from a `sync` that has the saved list, which now restores it. It requires that error with an empty state directory and for a nested name, and checks the restored bytes.
