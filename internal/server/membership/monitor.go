@@ -76,6 +76,8 @@ type Monitor struct {
 	// failureTimeout last decreased at shortenedAt. It is at least the default until budgetRenewalTime.
 	failureTimeout                 time.Duration
 	shortenedAt, budgetRenewalTime time.Time
+	// lateTimers holds at least those of the last maxOverloadTimeout that show an overload.
+	lateTimers []lateTimer
 }
 
 // NewMonitor returns the monitor of the server called name.

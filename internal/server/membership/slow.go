@@ -78,6 +78,7 @@ func (m *Monitor) RecordTimer(start time.Time, interval time.Duration) {
 		t.repeatedLateAt, t.lateness = m.now, lateness
 	}
 	t.lateAt = m.now
+	m.recordLateness(lateness)
 }
 
 // HasLateTimer reports whether a timer of this process has recently been late.

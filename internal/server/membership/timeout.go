@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -13,6 +14,41 @@ const (
 	EpochBudget       = 30
 	EpochBudgetPeriod = time.Hour
 )
+
+// A server whose own timers are late shares the overload that may explain a member's silence, and an epoch change
+// would only add to it. So a timeout of silence grows by latenessMultiple times the lateness within the last
+// maxOverloadTimeout, up to that duration. A member with processor time removes a silent one as usual. See journal/bugs/keys-3.md.
+const (
+	// minOverloadLateness exceeds what a cgroup's period or the process's own run queue causes.
+	minOverloadLateness = 100 * time.Millisecond
+	latenessMultiple    = 4
+	maxOverloadTimeout  = 10 * time.Second
+)
+
+// lateTimer is a timer that fired at firedAt, lateness after its time.
+type lateTimer struct {
+	firedAt  time.Time
+	lateness time.Duration
+}
+
+// recordLateness ignores a pause of this process, which restarts every timeout anyway.
+func (m *Monitor) recordLateness(lateness time.Duration) {
+	if lateness >= minOverloadLateness && lateness < AnswerTimeout {
+		m.lateTimers = slices.DeleteFunc(m.lateTimers, func(timer lateTimer) bool { return !m.isRecent(timer.firedAt, maxOverloadTimeout) })
+		m.lateTimers = append(m.lateTimers, lateTimer{m.now, lateness})
+	}
+}
+
+// extendForOverload returns the timeout that replaces one of silence while this server is short of processor time.
+func (m *Monitor) extendForOverload(timeout time.Duration) time.Duration {
+	var lateness time.Duration
+	for _, timer := range m.lateTimers {
+		if m.isRecent(timer.firedAt, maxOverloadTimeout) {
+			lateness += timer.lateness
+		}
+	}
+	return min(timeout+m.ScaleInterval(min(latenessMultiple*lateness, maxOverloadTimeout)), maxOverloadTimeout)
+}
 
 // observeBudget notes when the budget of history is no longer spent. All servers derive the same time, also after a restart.
 func (m *Monitor) observeBudget(history *cluster.History) {
@@ -50,7 +86,7 @@ func (m *Monitor) RecordRequest(name string) { m.findObservation(name).lastReque
 // A commit at commitTime shows that every member ran, as does a member's own request. So an overload that only delays replies has the longest timeout.
 func (m *Monitor) hasTimedOut(o *observation, commitTime time.Time) bool {
 	silence := min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt))
-	if silence >= cluster.MaxFailureTimeout {
+	if silence >= m.extendForOverload(cluster.MaxFailureTimeout) {
 		return true
 	}
 	for _, signTime := range []time.Time{commitTime, o.lastRequest} {
@@ -59,7 +95,7 @@ func (m *Monitor) hasTimedOut(o *observation, commitTime time.Time) bool {
 		}
 	}
 	if m.isRecent(m.shortenedAt, cluster.MaxFailureTimeout) && o.lastReply.Before(m.shortenedAt) {
-		return silence >= cluster.DefaultFailureTimeout
+		return silence >= m.extendForOverload(cluster.DefaultFailureTimeout)
 	}
-	return silence >= m.failureTimeout+o.roundTrip
+	return silence >= m.extendForOverload(m.failureTimeout+o.roundTrip)
 }
