@@ -1,5 +1,5 @@
-// Package admission bounds the memory of a server's requests and responses, and divides
-// it fairly among clients. See journal/admission.md.
+// Package admission bounds the memory of a server's requests and responses, and the processor
+// time of its reads, and divides both fairly among clients. See journal/admission.md.
 //
 // Memory is in one of two states. Work that proceeds at the server's speed holds a
 // Reservation of its whole size in the Pool of its kind and size class. Such a pool turns

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
@@ -34,11 +35,14 @@ type MemoryLease struct {
 	excessBytes int
 }
 
-// Admit charges an authorized request to its caller, or returns Overloaded.
+// Admit charges an authorized request to its caller, or returns Overloaded. A read or listing first waits for its turn.
 func (x *Exchange) Admit() error {
 	tag := x.identifyCaller()
 	x.Context = admission.WithTag(x.Context, tag)
 	x.Memory.Caller.ID = admission.ClientID(tag)
+	if method := x.Request.Method; method == http.MethodGet || method == http.MethodHead {
+		x.Memory.Controller.Reads.Admit(x.Memory.Caller, 1, nil) // The Caller has no Cancellation.
+	}
 	return x.Memory.GrowTo(RequestBytes)
 }
 

@@ -37,11 +37,14 @@ type contentServer struct {
 	held        chan *Request
 }
 
-func startContentServer(t *testing.T) *contentServer {
+func startContentServer(t *testing.T, options ...func(*Server)) *contentServer {
 	listener, err := platform.TCP{}.Listen("127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	s := &contentServer{Server: NewServer(platform.System{}, slog.New(slog.DiscardHandler)), held: make(chan *Request, 8)}
 	s.address = listener.(interface{ Addr() net.Addr }).Addr().String()
+	for _, option := range options {
+		option(s.Server)
+	}
 	go func() { _ = s.Serve(listener, nil, func(platform.Conn) Session { return s }) }()
 	t.Cleanup(func() {
 		listener.Close()

@@ -20,6 +20,8 @@ const (
 	// third of its buffer has drained, and because a blocked connection holds little.
 	responseWriteTimeout = time.Minute
 	cancelBodyBytes      = 8
+	// maxTurnReadCount bounds a connection's turn at the admission.ReadPacer.
+	maxTurnReadCount = 8
 )
 
 // serverConn is an accepted connection. Its reader is its own task, or an event loop while that task waits.
@@ -45,6 +47,8 @@ type serverConn struct {
 	// isDetached ends the reader, whose buffer may still hold frames of the closed connection.
 	isDetached  bool
 	socketClass socketClass
+	// admittedReadCount is the rest of the connection's last turn at the admission.ReadPacer.
+	admittedReadCount int
 }
 
 func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
@@ -155,6 +159,10 @@ func (c *serverConn) serveRequest() error {
 	if !c.outstanding.add(request, isUrgent || header.isFromPeer(), c.observeWait) {
 		return net.ErrClosed
 	}
+	if refusal == nil && !c.admitRead(request) {
+		request.finish()
+		return net.ErrClosed
+	}
 	receivedBytes := 0
 	if refusal == nil {
 		c.joinEventLoop(header)
@@ -177,6 +185,32 @@ func (c *serverConn) serveRequest() error {
 		c.session.Handle(request)
 	}
 	return nil
+}
+
+// isPaced reports whether a request is a client's read or listing.
+func (h Header) isPaced() bool {
+	switch h.Type {
+	case protocol.TypeRead, protocol.TypeIndex, protocol.TypeList, protocol.TypeOccupancy, protocol.TypeCopies, protocol.TypeUsage:
+		return true
+	default:
+		return false
+	}
+}
+
+// admitRead keeps a read, and the connection's later requests, unread while the server's processors are busy.
+// It returns false if the connection ends first. A turn covers the reads that have arrived together, so that their responses share a system call.
+func (c *serverConn) admitRead(request *Request) (isAdmitted bool) {
+	if !request.isPaced() {
+		return true
+	}
+	if c.admittedReadCount == 0 {
+		c.admittedReadCount = min(1+c.reader.countBuffered()/(headerBytes+request.BodyBytes), maxTurnReadCount)
+		if !c.server.Admission.Reads.Admit(request.Caller(), c.admittedReadCount, c.observeWait) {
+			return false
+		}
+	}
+	c.admittedReadCount--
+	return true
 }
 
 // startRequest screens a request. The caller adds it to outstanding before it replies.

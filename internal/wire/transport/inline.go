@@ -67,7 +67,7 @@ func (c *serverConn) serveInline() (isDrained bool) {
 
 // tryServeRequest is serveRequest for a body that has arrived. It returns false if the request must wait for memory or for its window.
 func (c *serverConn) tryServeRequest(header Header, body []byte) (isServed bool) {
-	if !c.outstanding.hasCapacity() {
+	if !c.outstanding.hasCapacity() || header.isPaced() && !c.server.Admission.Reads.TryAdmit(1) {
 		return false
 	}
 	request, _, refusal := c.startRequest(header)
