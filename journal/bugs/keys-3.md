@@ -14,3 +14,14 @@
 - **The remaining removals are not caused by the link.** Four copies on 4 cores removed a member in 6 of 8 runs, and in 4 of 4 with `--control`, where packets between servers bypass the queue.
   The script's reader processes starve the servers: a timer of 200 ms took up to 4.3 s, in which the tail ran for under 0.2 s and at most 4 readers had a backlog. That is a pause beyond the failure timeout.
   With the readers at `SCHED_IDLE`, two copies at once removed nobody in 8 runs of 12 s, and the slowest append took 3.3 s. The script is unchanged.
+
+## The removals under CPU starvation
+
+- **Cause:** On a host with hundreds of runnable processes per core, a server that has used its share waits for seconds. Its idle peers on that host run sooner, so they saw no pause of their own,
+  and counted the silence in full. Their timers were late by 0.1 to 0.9 s about once a second, which showed that they shared the shortage.
+- **Fix:** A timeout of silence grows by four times the lateness of the observer's own timers in the last 10 s, up to 10 s in all. Lateness below 100 ms, as from a cgroup's quota, does not count.
+  A member that has processor time removes a silent one as before, and a refused connection still removes a member at once.
+- **Rejected:** A fixed 10 s after two late timers would triple the failover time after a hiccup. Slowing the monitor's whole clock would also delay the proposals that end an outage.
+- **Test:** `TestStarvedServerWaitsLongerForASilentMember` in internal/server/membership. Three or four copies of the script at once on 3 cores, for 12 s, removed a member in 6 of 7 runs before,
+  and in 0 of 13 with this change and [read pacing](../read-pacing.md). Read pacing alone left 4 of 4. The unchanged script passed its one run.
+- **Cost:** While every remaining member is starved, a silent failure is detected after up to 10 s instead of 3. A member that gets no processor for over 10 s is still removed.
