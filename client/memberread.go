@@ -98,7 +98,7 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 		return earlierTime(wakeTime, e.askNextMember(projection, now)), false
 	}
 	if m.tailDelay > 0 {
-		if lateTime := e.findLateTime(m.call, m.tailDelay, now); now.Before(lateTime) {
+		if lateTime := e.findLateTime(m.call, m.rank, m.tailDelay, now); now.Before(lateTime) {
 			return lateTime, true
 		}
 		m.tailDelay = 0
@@ -106,11 +106,17 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 	return wakeTime, false
 }
 
-// findLateTime returns when call will have waited for delay, unless it makes progress. A large read waits
+// findLateTime returns when call to the member at rank will have waited for delay, unless it makes progress. A large read waits
 // only while its connection carries no data, and the link does not explain that. So a slow link carries its bytes once.
-func (e *exchange) findLateTime(call pooledCall, delay time.Duration, now time.Time) time.Time {
+func (e *exchange) findLateTime(call pooledCall, rank int, delay time.Duration, now time.Time) time.Time {
 	lateTime := call.sendTime.Add(delay)
-	if now.Before(lateTime) || e.classifyRead() != placement.LargeRead {
+	if now.Before(lateTime) {
+		return lateTime
+	}
+	if class := e.classifyRead(); class != placement.LargeRead {
+		e.chain.readers.update(e.memberRead.epoch, func(selector *placement.MemberSelector) {
+			lateTime = laterTime(lateTime, selector.EstimateQueueEnd(class, rank, call.sendTime))
+		})
 		return lateTime
 	}
 	activity := call.MeasureActivity()
@@ -159,9 +165,9 @@ func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) 
 	if !isDue && e.isInFlight() {
 		delay := maxWait
 		e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) { delay = selector.SelectHedgeDelay(e.classifyRead(), rank) })
-		wakeTime = e.findLateTime(e.call, delay, now)
+		wakeTime = e.findLateTime(e.call, 0, delay, now)
 		isDue = !now.Before(wakeTime)
-		if !isDue && !now.Before(e.call.sendTime.Add(delay)) {
+		if !isDue && !now.Before(e.call.sendTime.Add(delay)) && e.classifyRead() == placement.LargeRead {
 			isDue, wakeTime = e.isTailOvertaken(now), earlierTime(wakeTime, now.Add(recheckInterval))
 		}
 	}

@@ -80,6 +80,8 @@ type mockChain struct {
 	isForgetful bool
 	// incompleteCount is the number of members that lack bytes.
 	incompleteCount int
+	// Unless doAllMembersRead, only the tail serves reads.
+	doAllMembersRead bool
 	// ignoresAwaitedEpoch is true for servers of v0.5.
 	ignoresAwaitedEpoch bool
 }
@@ -416,7 +418,11 @@ func isChunk(e *record.Entry) bool {
 
 func (s *mockServer) serveRead(body []byte) ([]byte, error) {
 	var read protocol.ReadRequest
-	if err := cmp.Or(read.Decode(body), s.checkEpoch(read.Epoch, s.chain.projection.Tail())); err != nil {
+	reader := s.chain.projection.Tail()
+	if s.chain.doAllMembersRead {
+		reader.Name = s.server.Name
+	}
+	if err := cmp.Or(read.Decode(body), s.checkEpoch(read.Epoch, reader)); err != nil {
 		return nil, err
 	}
 	if read.Mode == protocol.ReadRanges {

@@ -62,7 +62,13 @@ var _ = registerMutants([]mutant{
 		{"client/placement/largereader.go", "return s.memberTime.After(", "return false && s.memberTime.After("},
 	}},
 	{"R7", "A large read is repeated during its transfer", nameScript("TestR7LargeReadsOnSlowLinksAreTransferredOnce"), []edit{
-		{"../client/memberread.go", "e.classifyRead() != placement.LargeRead {", "true {"},
+		{"../client/memberread.go", "class != placement.LargeRead {", "true {"},
+	}},
+	{"R18", "Queued reads are hedged", testID{"client", "TestQueuedReadsGetNoHedge"}, []edit{
+		{"client/placement/member.go", "s.lastResponses[class][rank] = response{now, latency}", ""},
+	}},
+	{"R18", "Reads pass a busy server's pacer", testID{"internal/wire/transport", "TestBusyServerDefersReadsAndListingsButNoWriteOrHeartbeat"}, []edit{
+		{"wire/transport/connection.go", "if !request.isPaced() {", "if true {"},
 	}},
 	{"R7", "A member ignores the watermark of the tail's confirmation", nameScript("TestR7MembersTogetherKnowWhatTheTailHasReturned"), []edit{
 		{"server/epoch/admission.go", "view.raiseSharedWatermark(request.Watermark)", ""},

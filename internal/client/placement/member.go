@@ -31,6 +31,13 @@ type Read struct {
 type MemberSelector struct {
 	small ReaderSelector
 	Large LargeReaderSelector
+	// lastResponses is indexed by class and rank.
+	lastResponses [LargeRead + 1][ReaderCount]response
+}
+
+type response struct {
+	receiveTime time.Time
+	latency     time.Duration
 }
 
 type readerKey struct{}
@@ -60,8 +67,21 @@ func (s *MemberSelector) SelectHedgeDelay(class ReadClass, rank int) time.Durati
 	return s.small.SelectHedgeDelay(rank, class == SmallRead)
 }
 
+// EstimateQueueEnd returns until when the queue of the member at rank explains that a request of sendTime has no answer: the member
+// keeps answering, and its last answer took a similar time. Such a request gets no hedge. The member would serve it anyway, since
+// a cancellation waits behind it, so hedges would multiply an overload. See journal/read-pacing.md.
+func (s *MemberSelector) EstimateQueueEnd(class ReadClass, rank int, sendTime time.Time) time.Time {
+	last := s.lastResponses[class][rank]
+	overdueTime, silenceTime := sendTime.Add(hedgeMultiple*last.latency), last.receiveTime.Add(max(last.latency, minReadHedgeDelay))
+	if silenceTime.Before(overdueTime) {
+		return silenceTime
+	}
+	return overdueTime
+}
+
 // ObserveResponse records the latency of an answer.
 func (s *MemberSelector) ObserveResponse(class ReadClass, rank, sizeBytes int, latency time.Duration, now time.Time) {
+	s.lastResponses[class][rank] = response{now, latency}
 	switch class {
 	case SmallRead:
 		s.small.ObserveResponse(rank, latency)
