@@ -54,7 +54,6 @@ var openBugs = []bug{
 	{id: "record-11", script: "go_test_shows_open_bug", argument: "./test/rules TestChainServesIfTheRegistryFailsDuringAnOptionalChange", isDeterministic: true, isSlow: true},
 	{id: "fence-5", script: "fence_slow_registry_sync_blocks_epoch", isSlow: true, needs: "strace"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
-	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},
 	{id: "marker-1", script: "marker_repeated_old_uploads_are_refused", needs: "b6cd9d4"},
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},

@@ -19,6 +19,9 @@ var _ = registerMutants([]mutant{
 	{"P5", "Late heartbeats remove a member that commits", testID{"internal/server/membership", "TestSilentMemberHasTheLongestTimeoutWhileItCommitsOrSendsRequests"}, []edit{
 		{"server/membership/timeout.go", "if !signTime.IsZero() {", "if false {"},
 	}},
+	{"R18", "Starved members remove each other", testID{"internal/server/membership", "TestStarvedServerWaitsLongerForASilentMember"}, []edit{
+		{"server/membership/slow.go", "m.recordLateness(lateness)", ""},
+	}},
 	{"P5", "A starved member stays", testID{"internal/server/membership", "TestStarvedMemberIsRemovedWithoutItsReportAndStaysOutUntilItRecovers"}, []edit{
 		{"server/membership/slow.go", "o.cpu.slowTime >= m.failureTimeout", "false"},
 	}},
