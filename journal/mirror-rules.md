@@ -26,7 +26,7 @@ The comparisons are in package `lineage`. The agent, `mirror verify`, `enable` a
   With the record, reads answer `data_lost` afterwards, and the waiver after a restore needs no second acceptance. Readers of v0.6 skip the key, so the format stays 1.
 - Wrong first attempt: a read without a failure counted as intact. After a read error the agent uploads an incomplete pack from the damaged servers, whose authentic but invalid bytes then hid the unreadable pack.
 - **A pack without its record** is now read, with its block checksums checked. Seed 159 of `TestMirrorEventSeeds` showed that a corrupted upload then made a lost range `unavailable` until its declaration. So only its intact batches are reported.
-- The audit: repair from peers and `verify` already separate read errors (`disk.IsInconclusive`), and were not changed. Salvage did not wait for the mirror, and ignored its failed fetches.
+- The audit: repair from peers and `verify` separate read errors with `disk.IsInconclusive`. They were not changed, and not examined path by path. Salvage did not wait for the mirror, and ignored its failed fetches.
 
 ## R36: a restore gives up nothing that the store holds
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/manager"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -52,6 +53,7 @@ func (s *Server) Status() protocol.ServerStatus {
 			RegistryRequests: s.registry.RequestCount(),
 		},
 	}
+	status.IsFull = manager.DeductRestore(health, snapshot.Chain, deficit.ReportMissingBytes(), status.UnarchivedBytes).IsFull
 	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = s.appends.Snapshot()
 	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
 	for index, disk := range status.Disks {

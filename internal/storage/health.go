@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"slices"
 )
 
 // Health is a summary of the disks and the catalog at one instant.
@@ -40,6 +42,25 @@ type Health struct {
 	// hasArchive is true if archive disks are configured. archiveHeadroomBytes is the most that one of them takes.
 	hasArchive                             bool
 	archiveHeadroomBytes, logHeadroomBytes uint64
+	// marginBytes of a disk that takes blobs must stay available.
+	marginBytes uint64
+}
+
+// DeductPendingBytes returns h as it will be once the disks that take blobs have got pendingBytes of log.
+func (h Health) DeductPendingBytes(pendingBytes uint64) Health {
+	// A pack's index and checksums take some space too.
+	pendingBytes += pendingBytes / 32
+	h.Disks = slices.Clone(h.Disks)
+	var headroomBytes uint64
+	for index := range h.Disks {
+		if disk := &h.Disks[index]; disk.IsArchive == h.hasArchive {
+			deductedBytes := min(pendingBytes, disk.AvailableBytes-min(disk.AvailableBytes, h.marginBytes))
+			disk.AvailableBytes, pendingBytes = disk.AvailableBytes-deductedBytes, pendingBytes-deductedBytes
+			headroomBytes += disk.AvailableBytes - min(disk.AvailableBytes, h.marginBytes)
+		}
+	}
+	h.IsFull = h.IsFull || headroomBytes == 0 && (!h.hasArchive || protocol.HasWorkingArchiveDisk(h.Disks))
+	return h
 }
 
 // CanTakeArchived reports whether repair may copy a range that peers have in a pack of packBytes, on a server that lacks missingBytes.
@@ -60,6 +81,7 @@ func (s *Store) Health() Health {
 		hasArchive: s.disks.HasArchive(), archiveHeadroomBytes: s.disks.MeasureArchiveHeadroom(),
 	}
 	health.logHeadroomBytes, _ = s.disks.MeasureLogSpace()
+	health.marginBytes = 2 * (cmp.Or(s.config.ReserveBytes, defaultReserveBytes) + s.config.SegmentBytes)
 	return health
 }
 

@@ -136,6 +136,15 @@ var _ = registerMutants([]mutant{
 	{"R28", "A repeated restore ends the epoch of its own servers", testID{"test/rules", "TestRepeatedRestoreOfAChainLeavesTheEpochOfItsSilentServers"}, []edit{
 		{"ops/admin/restore.go", "(runningErr != nil || isRepetition)", "runningErr != nil"},
 	}},
+	{"R26", "Appends take the space of a restored chain's copy", testID{"test/rules", "TestRestoredChainKeepsTheSpaceThatItsCopyNeeds"}, []edit{
+		{"server/manager/capacity.go", "chain == nil || chain.Gap == nil", "true"},
+	}},
+	{"R28", "A site's authority is judged by the clocks", testID{"test/rules", "TestR28SiteNeedsAnotherAuthorityWhateverTheClocksSay"}, []edit{
+		{"mirror/agent/metadata.go", "range unstored {", "range unstored[:0] {"},
+	}},
+	{"R21", "A checkpoint from the future stays the latest", testID{"test/rules", "TestCheckpointFromAClockThatWasAheadIsSuperseded"}, []edit{
+		{"mirror/agent/checkpoint.go", "max(key.Number, entry.Number+1)", "max(key.Number, entry.Number*0)"},
+	}},
 	{"R28", "A restore needs no declaration", restoreDecisionTest, []edit{
 		{"ops/admin/restore.go", "r.IsPoweredOff || r.IsDryRun", "true"},
 	}},

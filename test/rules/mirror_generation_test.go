@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -318,5 +319,46 @@ func TestCheckpointFromAClockThatWasAheadIsSuperseded(t *testing.T) {
 		if effects := strings.Join(s.restoreSite(true).Effects, "\n"); !strings.Contains(effects, expected) {
 			s.Fatalf("effects = %s, expected %q", effects, expected)
 		}
+	})
+}
+
+func TestRestoredChainKeepsTheSpaceThatItsCopyNeeds(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		const capacityBytes, blobBytes = 8 << 20, 200 << 10
+		limitArchives := func() {
+			for _, m := range s.machines {
+				for _, directory := range archiveDirectories {
+					m.disks.SetCapacity(directory, capacityBytes/uint64(len(archiveDirectories)))
+				}
+			}
+			s.sleep(observationDuration)
+		}
+		appendUntilFull := func(limit int) (receipts []protocol.Receipt) {
+			for ; len(receipts) < limit && !s.findHead().getStatus().IsFull; s.sleep(time.Second) {
+				receipts = append(receipts, s.appendBlob(strings.Repeat("x", blobBytes)))
+			}
+			return receipts
+		}
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		for _, m := range s.machines {
+			addArchive := m.configureStore
+			m.configureStore = func(config *storage.Config) {
+				addArchive(config)
+				config.SegmentBytes = testPackBytes
+			}
+		}
+		receipts := appendUntilFull(capacityBytes / 2 / blobBytes)
+		s.mirrorEverything()
+		s.restoreChain()
+		limitArchives()
+		if count := len(appendUntilFull(capacityBytes / blobBytes)); count == 0 || count > capacityBytes/2/blobBytes {
+			s.Fatalf("the restored chain has taken %d blobs, expected some, and at most %d", count, capacityBytes/2/blobBytes)
+		}
+		s.sleep(time.Second)
+		s.sendWrite(s.newAppend(strings.Repeat("x", blobBytes))).expectError(protocol.NoSpace)
+		s.startAgent()
+		s.waitForCopies()
+		s.sendRead(receipts[len(receipts)-1]).expectData(strings.Repeat("x", blobBytes))
 	})
 }

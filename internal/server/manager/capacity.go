@@ -1,12 +1,14 @@
 package manager
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -31,6 +33,15 @@ func sumAvailableBytes(disks []protocol.DiskStatus) *uint64 {
 		}
 	}
 	return &availableBytes
+}
+
+// DeductRestore returns health without the space that a chain's copy from the mirror still needs. No server
+// has those bytes, so appends that took their space would leave them unreadable. chain may be nil.
+func DeductRestore(health storage.Health, chain *cluster.Chain, missingBytes, unarchivedBytes *uint64) storage.Health {
+	if chain == nil || chain.Gap == nil || missingBytes == nil || *missingBytes == 0 {
+		return health
+	}
+	return health.DeductPendingBytes(*missingBytes + *cmp.Or(unarchivedBytes, new(uint64)))
 }
 
 // computeUsedPercent counts only the chain's own data as used, so other files on a disk lower its capacity.

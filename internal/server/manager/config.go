@@ -52,6 +52,7 @@ type Registry interface {
 // Store provides what heartbeats and seal reports say about the disks.
 type Store interface {
 	Health() storage.Health
+	UnarchivedBytes() *uint64
 	HasSlowLogDisk() bool
 	Probe() error
 	StartProbes()

@@ -59,6 +59,8 @@ type fakeStore struct {
 	fragmentError  error
 }
 
+func (*fakeStore) UnarchivedBytes() *uint64 { return nil }
+
 func (s *fakeStore) Health() storage.Health                              { return s.health }
 func (s *fakeStore) IsDamageProven(cluster.EpochID, rangeset.Range) bool { return s.isDamageProven }
 func (*fakeStore) StartProbes()                                          {}
