@@ -18,10 +18,10 @@ const (
 	minWindowBytes     = 4 << 10
 	initialWindowBytes = 12 << 10
 	// A write in flight cannot move, and a saturated head serves it at the client's fair share.
-	// So a window is at most its maximum growth times what the client has had in flight, and small
+	// So a window is at most maxWindowGrowth times what the client has had in flight, and small
 	// writes queue at a head for at most maxSmallWindowDelay.
-	maxSmallWindowGrowth, maxLargeWindowGrowth = 2, 4
-	maxSmallWindowDelay                        = time.Second
+	maxWindowGrowth     = 4
+	maxSmallWindowDelay = time.Second
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
 	// A queue below minBacklogBytes does not justify a connection to another chain. Thousands of
@@ -76,12 +76,12 @@ type windowWaiter struct {
 }
 
 func newSmallWindow() sendWindow {
-	estimate := throughput.Window{SizeBytes: initialWindowBytes, TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxSmallWindowGrowth}
+	estimate := throughput.Window{SizeBytes: initialWindowBytes, TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth}
 	return sendWindow{minBytes: minWindowBytes, estimate: estimate}
 }
 
 func newLargeWindow() sendWindow {
-	return sendWindow{minBytes: minLargeWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxGrowth: maxLargeWindowGrowth}}
+	return sendWindow{minBytes: minLargeWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxGrowth: maxWindowGrowth}}
 }
 
 // hasCapacity reports whether a write may start. It may overshoot the window.

@@ -35,7 +35,8 @@ A queued append still wakes when its queue starts to advance, when each standby 
 
 ## Options
 
-These are single runs on a shared VM, whose host took up to 50% of the cores, so only large differences count.
+These are single runs on a shared VM, so only large differences count. Its host took up to 50% of the cores, and other jobs up to 70% of the rest.
+Those ran in the idle class, which yields only within its own scheduling group. Rows marked "own cores" had a group of higher weight.
 
 **A cut of 10 s**, with 100 clients of 20 chains and TLS. The limits are 10 dials and 3 new connections per client.
 
@@ -61,10 +62,23 @@ A paused server's kernel accepts the dial, and a cut link accepts none, so that 
 | A late timer delays dials | 4.9, 14.9, 7.4 | Not measured |
 | A late receipt stops probes | Twice no verdict in 60 s; 15.8 | About 50% |
 | It also delays dials and polls | 19.7, 8.6, 10.3 | 34, 18, 18% |
-| A prototype that looks for another chain only during an append's first 300 ms, and then sleeps for 4 s | 6.5 | Not measured |
+| As built | 7.4, 8.1; on its own cores 3.0, 4.2 | Up to 3% |
+| Rejected: a delay that grows with the square of the lag, and also stops probes. A starved client then needs 20 s to leave a paused head | 10.3, 9.4, 6.6, 3.6, and **once 50 s with 44,870 failures**; on its own cores 4.7, 3.3 | Up to 4% |
+| A prototype that looks for another chain only during an append's first 300 ms, and then sleeps for 4 s | 6.5, 4.6 | Not measured; 1% |
 
 A budget alone was not enough: its burst is 4 dials, and 20,000 clients that each spend one are too many. The prototype's window mostly closed because its timers were late, so the lag is now the explicit signal.
 The window itself was rejected. With it, an append that meets two impaired chains waits 4 s, and one on a client with a lag of 20 ms does so for a single paused head.
+
+**A pause of 2 s at 90% of 8 limited links**, with 400 clients. The runs ended 22 to 70 s after the pause.
+
+| Client | Longest append, s |
+| --- | --- |
+| 2f5e6884 | 3.3, 4.6 |
+| The budget, with a window that at most doubles per round trip | 8.3, 6.6, 6.4, 6.9, 8.5 |
+| That without the rule for late receipts; without a token for congestion; without a limit on standbys' dials; with standbys for any backlog | 6.0; 7.3; 7.0; 13.2 |
+| **A window that at most quadruples, as in 2f5e6884** | 4.6, 3.0, 4.0 |
+
+The wrong guesses were TCP's backoff, which reached only two steps, and the budget itself. The smaller growth had come with the late moves, to keep more of a backlog movable. Why it lengthens the tail was not traced.
 
 ## Mistakes
 

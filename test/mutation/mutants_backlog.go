@@ -2,7 +2,7 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"P5", "A window is extrapolated from one fast receipt", testID{"client", "TestPauseLeavesTheBacklogOfAnIdleClientMovable"},
-		[]edit{{"../client/window.go", "MaxDelay: maxSmallWindowDelay, MaxGrowth: maxSmallWindowGrowth", "MaxDelay: maxSmallWindowDelay"}}},
+		[]edit{{"../client/window.go", "MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth", "MaxDelay: maxSmallWindowDelay"}}},
 	{"P5", "A backlog waits at one chain only", testID{"client", "TestBacklogIsSentOldestFirstAcrossChains"},
 		[]edit{{"../client/standby.go", "if c.progress.current+headDelay == 0 {", "if c.progress.current >= 0 {"}}},
 	{"P5", "A write that is too late occupies the window", testID{"client", "TestWindowReservesNoBytesForAWriteThatIsTooLate"},
