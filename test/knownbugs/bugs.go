@@ -95,6 +95,7 @@ var openBugs = []bug{
 	{id: "interface-2", unreproduced: "no script is written yet"},
 	{id: "reply-3", unreproduced: "no script is written yet"},
 	{id: "interface-3", unreproduced: "no script is written yet"},
+	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
 	{id: "found-35", unreproduced: "no script is written yet"},
 	{id: "pack-1", unreproduced: "no script is written yet"},
 }
