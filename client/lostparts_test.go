@@ -167,6 +167,20 @@ func TestLostPartEndsAReadInsideASplitFrame(t *testing.T) {
 	})
 }
 
+func TestAllowIncompleteOmitsASplitFrameThatIsNotHeld(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		s, intact := m.openStream(c, StreamConfig{}), strings.Repeat("y", 3*minPieceBytes)
+		s.storeFrames(strings.Repeat("x", 3*minPieceBytes))
+		s.storeFrames(intact)
+		m.losePart(3 * minPieceBytes / testPartBytes)
+		omissionCount := 0
+		pieces, err := m.catFrames(c, &Position{}, SplitFrames(), LowMemory(), selectSmallBatches, AllowIncomplete(), ReportOmissions(func(error) { omissionCount++ }))
+		if actual := strings.Join(pieces, ""); err != nil || actual != intact || omissionCount != 1 {
+			t.Errorf("%d bytes, %v with %d omissions; expected the second frame and one omission", len(actual), err, omissionCount)
+		}
+	})
+}
+
 func TestFollowerWaitsForACopyOfALostPart(t *testing.T) {
 	const never = time.Hour
 	testCases := []struct {

@@ -24,7 +24,7 @@ func (r PartRange) DescribeOmission(location string) error {
 
 // skipLostFrames moves w past each frame that has a lost part, and past each later part that may be a piece of one.
 func (a *Assembler) skipLostFrames(w *writer) {
-	if w.lostEnd == 0 || a.isBeforePredecessor(w) {
+	if w.lostEnd == 0 || w.isOrphan() || a.isBeforePredecessor(w) {
 		return
 	}
 	initial, unreported := w.next, w.next
@@ -100,6 +100,9 @@ func (a *Assembler) reportOmission(w *writer, parts rangeset.Range) {
 	var location string
 	if next := w.waiting[parts.End]; next != nil {
 		location = fmt.Sprintf(", which precede the part at offset %d of file %q", next.Offset, next.File)
+	}
+	if parts.Start == 1 && w.maySkipFirstPart {
+		location += "; if that writer continues a spool, the last frames of its previous run may be lost too"
 	}
 	a.OnOmission(PartRange{w.id, parts}.DescribeOmission(location))
 }
