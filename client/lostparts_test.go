@@ -145,6 +145,25 @@ func TestFollowerWithAllowIncompletePassesAMissingPart(t *testing.T) {
 	})
 }
 
+func TestFollowerNamesAGapThatAWaivedLossMayHaveHad(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		m.storeWithGap(c)
+		m.chains[0].hasWaivedLoss = true
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m.scheduler.After(time.Minute, cancel)
+		var warnings []error
+		for blob, err := range c.Cat(ctx, "camera", Follow(), AllowIncomplete(), ReportOutages(func(err error) { warnings = append(warnings, err) })) {
+			if err == nil {
+				t.Errorf("frame = %q, expected none beyond the gap", blob.Data)
+			}
+		}
+		if len(warnings) != 1 || !strings.Contains(warnings[0].Error(), "from part 1 on") {
+			t.Errorf("warnings = %v, expected one that names part 1", warnings)
+		}
+	})
+}
+
 func TestFrameAfterADeferredOneHasNoneOfItsBytes(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		other := strings.Repeat("y", 2*testPartBytes)

@@ -22,6 +22,16 @@ func (r PartRange) DescribeOmission(location string) error {
 	return protocol.Errorf(protocol.DataLost, "omitted the frames in parts %d to %d of stream writer %x%s", r.Start, r.End-1, r.Writer, location)
 }
 
+// ListOpenGaps returns the first missing part of each writer that has later ones, unless it had a receipt.
+func (a *Assembler) ListOpenGaps() (gaps []record.RequestID) {
+	for _, w := range a.ordered {
+		if len(w.waiting) > 0 && w.missing > w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor() {
+			gaps = append(gaps, record.RequestID{Writer: w.id, Sequence: w.missing})
+		}
+	}
+	return gaps
+}
+
 // skipLostFrames moves w past each frame that has a lost part, and past each later part that may be a piece of one.
 func (a *Assembler) skipLostFrames(w *writer) {
 	if w.lostEnd == 0 || w.isOrphan() || a.isBeforePredecessor(w) {
