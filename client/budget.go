@@ -139,5 +139,5 @@ func (p *connectionPool) trackDial(call pooledCall) {
 // admitRedial is the platform.DialHooks.AdmitRetry of every connection.
 func (p *connectionPool) admitRedial() bool {
 	now := p.runtime.Now()
-	return p.budget.isLinkProven(now) || p.budget.withdraw(placement.Dial, nil, now).IsZero()
+	return p.budget.isLinkProven(now) && p.budget.measureLagDelay(now) == 0 || p.budget.withdraw(placement.Dial, nil, now).IsZero()
 }

@@ -179,22 +179,27 @@ func (s laggingSignal) Wait(ctx context.Context, timeout time.Duration) bool {
 
 func TestStarvedClientDelaysItsSearchForALimitedTime(t *testing.T) {
 	const lag = 300 * time.Millisecond
-	runMockWithLoad(t, 3, func(m *mockCluster, _ *Client) {
-		runtime := &laggingRuntime{Runtime: m.process}
-		c := m.newClientOn(runtime)
-		head := m.chains[m.warmUp(c)].servers[0]
-		runtime.lag = lag
-		head.process.SetPaused(true)
-		m.cost = serverCost{}
-		m.scheduler.After(placement.MaxLagDelay-time.Second, func() {
-			if m.cost.connectionCount > 0 {
-				t.Errorf("%d connections, expected none while the timers are %v late", m.cost.connectionCount, lag)
+	for hasSuccessor, maxLatency := range map[bool]time.Duration{true: 15 * time.Second, false: 2 * maxSearchDelay} {
+		runMockWithLoad(t, 3, func(m *mockCluster, _ *Client) {
+			runtime := &laggingRuntime{Runtime: m.process}
+			c := m.newClientOn(runtime)
+			home := m.warmUp(c)
+			runtime.lag = lag
+			m.chains[home].servers[0].process.SetPaused(true)
+			if hasSuccessor {
+				m.changeEpoch(home, 1, 2)
+			}
+			m.cost = serverCost{}
+			m.scheduler.After(placement.MaxLagDelay-time.Second, func() {
+				if m.cost.connectionCount > 0 {
+					t.Errorf("%d connections, expected none while the timers are %v late", m.cost.connectionCount, lag)
+				}
+			})
+			if _, latency := m.appendText(c, "camera", "frame"); latency > maxLatency {
+				t.Errorf("has_successor=%t: latency = %v, expected at most %v", hasSuccessor, latency, maxLatency)
 			}
 		})
-		if _, latency := m.appendText(c, "camera", "frame"); latency > 15*time.Second {
-			t.Errorf("latency = %v, expected at most 15s", latency)
-		}
-	})
+	}
 }
 
 func TestRefusalsOfOtherCallsExtendNoDeadline(t *testing.T) {

@@ -173,7 +173,7 @@ func (r *router) reviewGroup(chain *chainView, serverRole role, group *attemptGr
 	wakeTime = earlierTime(wakeTime, recheckTime)
 	if !found.isZero() {
 		pollTime = laterTime(laterTime(sendTime, activity.LastProgress), found.since).Add(group.pollDelay)
-		if delay := r.measureDialDelay(found.since, now); group.pollDelay == movablePollDelay && delay > 0 {
+		if delay := r.measureDialDelay(found.since, placement.MaxLagDelay, now); group.pollDelay == movablePollDelay && delay > 0 {
 			pollTime = laterTime(pollTime, now.Add(delay))
 		}
 		return wakeTime, pollTime

@@ -239,11 +239,11 @@ func (r *router) measureOverloadDelay(now time.Time) time.Duration {
 	return r.overloadDelay - now.Sub(r.overloadTime).Abs()
 }
 
-// measureDialDelay returns how much longer an append that has suspected its chain since then must wait for a
-// dial, because an overload of the servers or of this process explains the delay. The caller holds mutex.
-func (r *router) measureDialDelay(since, now time.Time) time.Duration {
+// measureDialDelay returns how much longer a dial must wait, because an overload of the servers or of this
+// process explains the delay that calls for it. That ends maxDelay after since. The caller holds mutex.
+func (r *router) measureDialDelay(since time.Time, maxDelay time.Duration, now time.Time) time.Duration {
 	delay := max(r.measureOverloadDelay(now), r.topology.pool.budget.measureLagDelay(now))
-	return min(delay, placement.MaxLagDelay-now.Sub(since).Abs())
+	return min(delay, maxDelay-now.Sub(since).Abs())
 }
 
 // recordReceipt notes that chain answered a write of class after latency.

@@ -15,6 +15,8 @@ const (
 	alternativeLifetime = time.Second
 	// The search waits for a silent chain for placement.DialInterval, and for visitTimeoutMultiple silence timeouts.
 	visitTimeoutMultiple = 4
+	// A lasting overload delays the search's dials for up to maxSearchDelay. The polls find a failed head's successor much earlier.
+	maxSearchDelay = 20 * time.Second
 	// A head whose queue is longer than maxAlternativeDelay is an alternative only if the search finds no other.
 	maxAlternativeDelay = 100 * time.Millisecond
 )
@@ -182,7 +184,7 @@ func (r *router) visitChain(request searchRequest, now time.Time) (retryTime tim
 		if now.Before(expiryTime) {
 			return earlierTime(moveTime, expiryTime)
 		}
-		if delay := r.measureDialDelay(earlierTime(s.startTime, request.suspected.since), now); delay > 0 && request.suspected.refusal == causeStall && !r.topology.pool.hasSession(r.topology.locateServer(s.chain, roleHead)) {
+		if delay := r.measureDialDelay(earlierTime(s.startTime, request.suspected.since), maxSearchDelay, now); delay > 0 && request.suspected.refusal == causeStall && !r.topology.pool.hasSession(r.topology.locateServer(s.chain, roleHead)) {
 			return now.Add(delay)
 		}
 		if retryTime = r.probeHead(s.chain, &s.claim, now); !retryTime.IsZero() {

@@ -21,7 +21,7 @@ Refused calls retried twice a second each. Five mechanisms had their own limits:
 | What limits dials? | Each mechanism | One budget (`placement.Budget`): a burst of 4, then one per 1.2 s and one per 10 receipts |
 | What if no server answers? | The search widened | Dials are 1.2 s apart, or 2 s if no host accepts them. Each replaces the last, so at most one becomes a connection |
 | When is a silent connection replaced? | After 5 s | After 5 s if the server's kernel does not acknowledge and some other server answers. Otherwise after 12 s |
-| What shows an overload? | Peaks of each chain's latency | A receipt after 0.5 s for an append that could have moved stops probes and dials for twice that time. A late timer stops dials for 16 times its lag. Both end after 6 s |
+| What shows an overload? | Peaks of each chain's latency | A receipt after 0.5 s for an append that could have moved stops probes and dials for twice that time. A late timer stops dials for 16 times its lag. Each lasts 6 s at most. If they recur, a poll still starts after 6 s, and the search after 20 s |
 | What extends a deadline? | Any notice or answer | The same, but only until the last reply or moved byte if the server has since refused a call as unavailable |
 | In which order do writes pass a rate quota? | Whichever retried first | Oldest first (`ratequeue.go`). Each receipt admits two more, and counts as progress for all |
 
@@ -66,6 +66,15 @@ A paused server's kernel accepts the dial, and a cut link accepts none, so that 
 | Rejected: a delay that grows with the square of the lag, and also stops probes. A starved client then needs 20 s to leave a paused head | 10.3, 9.4, 6.6, 3.6, and **once 50 s with 44,870 failures**; on its own cores 4.7, 3.3 | Up to 4% |
 | A prototype that looks for another chain only during an append's first 300 ms, and then sleeps for 4 s | 6.5, 4.6 | Not measured; 1% |
 
+**On 4 cores it is still fragile**, and the prototype does better. The clients that dial have had neither a late receipt nor a late timer, since only the heads are saturated.
+
+| Client, on 4 cores of its own | Backlog, s |
+| --- | --- |
+| A lasting overload delays the search for 6 s | No verdict; **55, with 74,250 failures** |
+| **For 20 s, and a late timer also stops a dial's retries** | 19.7, without a failure |
+| Rejected: that, and an overload lasts until a prompt receipt | Twice no verdict in 70 s, which include about 40 s of connecting |
+| The prototype | 6.9 |
+
 A budget alone was not enough: its burst is 4 dials, and 20,000 clients that each spend one are too many. The prototype's window mostly closed because its timers were late, so the lag is now the explicit signal.
 The window itself was rejected. With it, an append that meets two impaired chains waits 4 s, and one on a client with a lag of 20 ms does so for a single paused head.
 
@@ -96,5 +105,5 @@ The wrong guesses were TCP's backoff, which reached only two steps, and the budg
 
 - An append no longer leaves a chain that answers and commits, but slowly. It waits for its receipt, and later appends leave after three late ones.
 - Behind two silent chains, an append waits 1.2 to 2 s instead of 0.1 s. Each further silent chain adds as much.
-- For up to 6 s after an overload, or while the client's own timers are late, an append waits that much longer for a silent head, unless a connection to another exists and no receipt was late.
+- For up to 6 s after an overload, or for up to 20 s while the client's own timers are late, an append waits that much longer for a silent head, unless a connection to another exists and no receipt was late.
 - A connection that a proxy has lost is replaced after 12 s instead of 5 s.
