@@ -102,6 +102,7 @@ func ReuseData() CatOption { return func(o *catOptions) { o.reusesData = true } 
 // need not fit into memory. See Blob.Remaining. The end of the context can stop the iteration between two
 // of them. So can a failed read, if the frame exceeds 256 MiB or with LowMemory.
 // A smaller frame is fetched whole first, into os.TempDir if it exceeds an eighth of the cgroup's memory limit.
+// With AllowIncomplete, any other frame is read twice, so that it can be omitted whole.
 // It is not the default. Use it if a frame may exceed the memory. See journal/cat.md.
 func SplitFrames() CatOption { return func(o *catOptions) { o.splitsFrames = true } }
 

@@ -36,6 +36,8 @@ type fetchedRecord struct {
 	data           []byte
 	// loss replaces data if no copy is readable.
 	loss error
+	// isProbe is true if the part is read only to find a loss before its frame's first piece is emitted.
+	isProbe bool
 }
 
 // fetchedBatch has verified records, whose data is in buffers.
@@ -112,6 +114,13 @@ func (o *catOutput) addGroup(group *assembly.Group) error {
 	if o.findLoss(group) != nil {
 		o.deferred = append(o.deferred, group)
 		return o.client.checkDelivery(o.batches.ctx)
+	}
+	if o.maySkipPart != nil && o.settings.splitsFrames && !o.isHeld(group) {
+		for _, part := range group.Parts[1:] {
+			if err := o.addRecord(fetchedRecord{Record: part, group: group, isProbe: true}); err != nil {
+				return err
+			}
+		}
 	}
 	remainingBytes := group.SizeBytes
 	for _, part := range group.Parts {
@@ -239,6 +248,9 @@ func newBlob(r *ordering.Record, data []byte) Blob {
 }
 
 func (o *catOutput) emitRecord(r *fetchedRecord) error {
+	if r.isProbe {
+		return nil
+	}
 	if r.group == nil && r.loss != nil {
 		return r.loss
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +16,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// rescanDelay precedes each scan of a Cat after its second.
-const rescanDelay = 20 * time.Millisecond
+const (
+	// rescanDelay precedes each scan of a Cat after its second.
+	rescanDelay = 20 * time.Millisecond
+	// maxNamedGaps bounds the gaps that one error lists.
+	maxNamedGaps = 16
+)
 
 // prefixReader is the state of one Cat. Records pass from a source through the merger, which orders
 // different writers, and the assembler, which completes the frames of stream writers, to the output.
@@ -244,7 +250,15 @@ func (r *prefixReader) checkFinalGaps() error {
 	if r.assembler.WaitingCount() == 0 || !r.hasWaivedLoss.Load() {
 		return nil
 	}
-	failure := protocol.Errorf(ErrDataLost, "a stream writer of prefix %q has a gap, and a waived loss may have had that part", r.scanner.prefix)
+	return r.describeOpenGaps(r.assembler.ListOpenGaps())
+}
+
+func (r *prefixReader) describeOpenGaps(gaps []record.RequestID) error {
+	var names strings.Builder
+	for _, gap := range gaps[:min(len(gaps), maxNamedGaps)] {
+		fmt.Fprintf(&names, "; the frames of writer %x from part %d on are withheld", gap.Writer, gap.Sequence)
+	}
+	failure := protocol.Errorf(ErrDataLost, "a stream writer of prefix %q has a gap, and a waived loss may have had that part%s", r.scanner.prefix, &names)
 	failure.HasUnidentifiedLoss = true
 	return failure
 }

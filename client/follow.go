@@ -43,6 +43,9 @@ type follower struct {
 	// The lost parts were last read at retryTime, after the assembler had dropped retriedCopyCount copies.
 	retryTime        time.Time
 	retriedCopyCount uint64
+	// gapCheckCounts has the gaps at gapCheckTime, and the number of checks in a row that have found each.
+	gapCheckCounts map[record.RequestID]int
+	gapCheckTime   time.Time
 }
 
 // followChains returns only an error. Scans run on a task of their own, so that a frame waits for no other chain.
@@ -71,11 +74,31 @@ func (r *prefixReader) followChains(ctx context.Context) error {
 		if err := f.checkLostParts(); err != nil {
 			return err
 		}
+		f.reportOpenGaps()
 		// The output may have consumed the notification of an event.
 		if !r.hasEvent.Load() {
 			r.signal.Wait(context.Background(), min(delay, recheckInterval))
 		}
 	}
+}
+
+// reportOpenGaps warns once of each gap that lasts for Config.Timeout, if a waived loss may have had its part.
+func (f *follower) reportOpenGaps() {
+	now, report := f.client.runtime.Now(), f.settings.outages.report
+	if report == nil || !f.hasWaivedLoss.Load() || now.Sub(f.gapCheckTime).Abs() < f.client.timeout {
+		return
+	}
+	f.mutex.Lock()
+	gaps := f.assembler.ListOpenGaps()
+	f.mutex.Unlock()
+	counts := map[record.RequestID]int{}
+	for _, gap := range gaps {
+		counts[gap] = f.gapCheckCounts[gap] + 1
+		if counts[gap] == 2 {
+			report(f.describeOpenGaps([]record.RequestID{gap}))
+		}
+	}
+	f.gapCheckCounts, f.gapCheckTime = counts, now
 }
 
 func (f *follower) startChain(context.Context, uint32) (protocol.LogCursor, updateHandler, error) {

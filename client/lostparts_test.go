@@ -145,6 +145,25 @@ func TestFollowerWithAllowIncompletePassesAMissingPart(t *testing.T) {
 	})
 }
 
+func TestFollowerNamesAGapThatAWaivedLossMayHaveHad(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		m.storeWithGap(c)
+		m.chains[0].hasWaivedLoss = true
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m.scheduler.After(time.Minute, cancel)
+		var warnings []error
+		for blob, err := range c.Cat(ctx, "camera", Follow(), AllowIncomplete(), ReportOutages(func(err error) { warnings = append(warnings, err) })) {
+			if err == nil {
+				t.Errorf("frame = %q, expected none beyond the gap", blob.Data)
+			}
+		}
+		if len(warnings) != 1 || !strings.Contains(warnings[0].Error(), "from part 1 on") {
+			t.Errorf("warnings = %v, expected one that names part 1", warnings)
+		}
+	})
+}
+
 func TestFrameAfterADeferredOneHasNoneOfItsBytes(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		other := strings.Repeat("y", 2*testPartBytes)
@@ -163,6 +182,20 @@ func TestLostPartEndsAReadInsideASplitFrame(t *testing.T) {
 		pieces, err := m.catFrames(c, &Position{}, SplitFrames(), LowMemory(), selectSmallBatches)
 		if expectCode(t, err, ErrDataLost); len(pieces) == 0 || slices.Contains(pieces, "y") {
 			t.Errorf("pieces = %.5q, expected only those of the first frame", pieces)
+		}
+	})
+}
+
+func TestAllowIncompleteOmitsASplitFrameThatIsNotHeld(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		s, intact := m.openStream(c, StreamConfig{}), strings.Repeat("y", 3*minPieceBytes)
+		s.storeFrames(strings.Repeat("x", 3*minPieceBytes))
+		s.storeFrames(intact)
+		m.losePart(3 * minPieceBytes / testPartBytes)
+		omissionCount := 0
+		pieces, err := m.catFrames(c, &Position{}, SplitFrames(), LowMemory(), selectSmallBatches, AllowIncomplete(), ReportOmissions(func(error) { omissionCount++ }))
+		if actual := strings.Join(pieces, ""); err != nil || actual != intact || omissionCount != 1 {
+			t.Errorf("%d bytes, %v with %d omissions; expected the second frame and one omission", len(actual), err, omissionCount)
 		}
 	})
 }

@@ -97,6 +97,7 @@ type mockServer struct {
 	transport *transport.Server
 	// staleProjection, if not nil, replaces the chain's in topology responses.
 	staleProjection *cluster.Projection
+	registryRole    string
 }
 
 // runMock runs test once per seed.
@@ -259,7 +260,7 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 	case protocol.TypeStatus:
 		response = transport.EncodeJSON(ServerStatus{Name: s.server.Name, ClusterID: m.ClusterID, MapVersion: m.Version, Projection: chain.projection, IsServing: true})
 	case protocol.TypeRegistryStatus:
-		response = transport.EncodeJSON([]RegistryNode{{Name: "registry-0", Role: "voter"}})
+		response = transport.EncodeJSON([]RegistryNode{{Name: "registry-0", Role: cmp.Or(s.registryRole, "voter")}})
 	case protocol.TypeWrite:
 		response, err = s.serveWrite(&write, payload)
 	case protocol.TypeCompare:

@@ -174,6 +174,20 @@ func TestReadAheadIsBounded(t *testing.T) {
 	})
 }
 
+func TestStatusPrefersAReporterThatReachesTheRegistry(t *testing.T) {
+	for connectedIndex := range 3 {
+		runMock(t, 1, func(m *mockCluster, c *Client) {
+			for _, server := range m.chains[0].servers {
+				server.registryRole = "unreachable"
+			}
+			m.chains[0].servers[connectedIndex].registryRole = "voter"
+			if status, err := c.Status(t.Context()); err != nil || status.Registry[0].Role != "voter" {
+				t.Errorf("connected_index=%d: registry = %+v, %v; expected a voter", connectedIndex, status.Registry, err)
+			}
+		})
+	}
+}
+
 func TestStatusWithSilentServers(t *testing.T) {
 	runMock(t, 20, func(m *mockCluster, c *Client) {
 		m.appendText(c, "camera", "frame")

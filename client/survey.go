@@ -133,8 +133,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	status := Status{Registry: []RegistryNode{}, Servers: []ServerStatus{}, CertificateErrors: map[string]string{}}
 	registry := newPipeline(ctx, c.runtime, registryReporterCount+1, func(nodes []RegistryNode) error {
-		if len(status.Registry) == 0 {
-			status.Registry = append(status.Registry, nodes...)
+		// A reporter may itself be cut off.
+		if len(status.Registry) == 0 || countUnreachable(nodes) < countUnreachable(status.Registry) && len(nodes) > 0 {
+			status.Registry = append(status.Registry[:0], nodes...)
 		}
 		return nil
 	})
@@ -147,7 +148,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 			})
 		}
 	})
-	for err == nil && len(status.Registry) == 0 && len(registry.pending) > 0 {
+	for err == nil && (len(status.Registry) == 0 || countUnreachable(status.Registry) > 0) && len(registry.pending) > 0 {
 		err = registry.consumeUntil(len(registry.pending) - 1)
 	}
 	if err != nil {
@@ -180,6 +181,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		return Status{}, c.checkDelivery(ctx)
 	}
 	return status, nil
+}
+
+func countUnreachable(nodes []RegistryNode) (count int) {
+	for _, node := range nodes {
+		if node.Role == "unreachable" {
+			count++
+		}
+	}
+	return count
 }
 
 // collectReports returns the reports of the servers that respond, by name, and the failures by

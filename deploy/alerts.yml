@@ -202,6 +202,13 @@ groups:
         annotations:
           summary: "No server reaches a registry quorum that has the cluster map, so no chain can replace a failed member."
 
+      - alert: ChainstoreRegistryUnreachable
+        expr: chainstore_registry_quorum == 0 and on () max(chainstore_registry_quorum) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the registry although other servers can, so its chain may not survive a crash."
+
       - alert: ChainstoreRegistryNodeDown
         expr: max by (node) (chainstore_registry_node_up) == 0
         for: 5m

@@ -24,6 +24,26 @@ A part of v0.6 says whether its frame continues, but not whether it starts one. 
 
 A frame of v0.6 with 4 KiB or more that follows a gap has no such proof: a writer with another window stores the same part as a last piece. It is omitted and reported.
 
+## A writer whose first part is lost
+
+Only part 1 names the predecessor, and states the receipts of its last window. The first version let a writer without part 1, an *orphan*, wait for nobody. A tester, a model, then got
+[runs out of order](bugs/fixstreams-incomplete-read-reorders-spool-runs.md) and [stranded frames](bugs/fixstreams-restore-strands-intact-frames-of-spool.md).
+
+| Option | Result |
+| --- | --- |
+| Repeat the predecessor in later parts | v0.6 refuses that, and it helps no stored frame |
+| Only prove the gaps of held writers in the same scans | It orders the first case, if all parts are found in one scan. The stranded frames stay. It is also done, since it saves four scans for each run |
+| After a waiver, pass every gap that lasts four scans | It would omit a part in flight, which is then acknowledged |
+| Pass the gaps that precede the waiver | A killed writer's spool may still fill those, and damage to a spool has no waiver |
+| **Treat each part before the orphan's earliest as one of its predecessor** | Chosen. The true predecessor had all receipts before the orphan sent anything. The orphan waits until those parts are returned or omitted |
+
+Orphans start one at a time, the earliest first, and only when no other writer has a frame. Limits:
+
+- The order between an orphan and its predecessor rests on the heads' clocks, if both have gaps. An offset above the pause between two runs can reverse them.
+- An earlier gap of an unrelated writer is passed too, and named. If that writer fills it later, this reader keeps it omitted.
+- Nothing shows lost parts at the very end of the predecessor, so the orphan's warning says that there may be some. If a backup restores them, a reader that has passed the orphan returns them late.
+- If the predecessor ends inside a frame, a position lacks that omission, and a resumed read after a waiver fails with `data lost` after all frames.
+
 ## Positions
 
 A position has the skipped parts, once the next start of a frame is known. An earlier entry would let a resumed reader take a piece for a frame. Leaving them out

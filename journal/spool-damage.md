@@ -15,7 +15,7 @@
 | Evidence in the segment | It vanishes with a truncated or deleted segment |
 | **A file of marks, synced after the frames and before they are sent** | Chosen. It costs a second sync for each batch of frames |
 
-The file has one copy of each record. If that is invalid, the segments are intact, unless two faults coincide. It also has the count of stored frames, which is written before
+The file has one copy of each record. If that is invalid, the segments are intact, unless two faults coincide: with no segment, or fewer frames than were stored, the start then fails. It also has the count of stored frames, which is written before
 each acknowledgment and not synced. So damage to a stored frame is silent, except after a power loss, when the error may name a frame that the cluster has.
 
 A part's header now has its request ID and frame number, so the parts after an invalid header stay usable, also after an invalid header of the segment.
@@ -31,10 +31,24 @@ A part's header now has its request ID and frame number, so the parts after an i
 
 The loader verifies payloads in order, before they are sent. With the concurrent reads of v0.6, the parts after a damaged one could already have been sent without that statement.
 
+## A copy of a spool in use
+
+A backup reads the marks and the segments at different moments, so the marks [named frames that the copy lacked](bugs/fixstreams-live-copy-of-spool-reports-false-loss.md). Those are the same bytes as a truncated segment.
+
+| Option | Result |
+| --- | --- |
+| A name that sorts first | It covers only sorted copies, and segments that are deleted meanwhile then look lost |
+| Take every short segment for a copy | After a truncation, `next frame` would go back |
+| Evidence in the segment's header | `tar` takes the size before it reads the header |
+| The ctime of the lock file as an identity | Written first. A recursive `chown` at each start, as of a container's volume, would make every spool a copy |
+| **The inode and creation time of the marks as an identity** | Chosen. If the marks state another, the spool has the whole frames of its segments, as in v0.6 |
+
+The first start rewrites the identity, so only that one takes a truncation for the copy's end. A copy over the existing file keeps the identity, and still reports a loss. So does a segment that the writer deleted between two copied ones.
+
 ## A full disk
 
 Blocking as at `--spool-size` would be simplest, but the manual promises `no space`. So the writer waits while parts get receipts, and fails after a timeout without one. If only the
-newest segment is left, and no new one fits, it is truncated once the marks say that its frames are acknowledged.
+newest segment is left, and no new one fits, it is truncated once the marks say that its frames are acknowledged. A segment of v0.6 may have no marks, so its header is overwritten with the position first.
 
 ## Cost
 

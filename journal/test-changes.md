@@ -216,6 +216,22 @@ R30 is narrower than its design: a late copy is compared only with the last 16,3
 `test_follower_does_not_end_silently` sends SIGQUIT instead of SIGTERM, which [the child now ignores](bugs/public-python-service-stop-loses-frames.md). Both of its signals must still raise an error.
 `check_signals_to_every_process` requires the right results under SIGTERM.
 
+### Streams
+
+These follow [the spool's version 2](spool-damage.md) and [the amended R30](skipping-lost-frames.md).
+
+| Test | Change, and why it is as strict |
+| --- | --- |
+| `TestFixtureOfVersion1Opens` | Now `TestWriterMatchesTheFixtures`, for version 2, and `TestFixturesOfEachVersionOpenAndContinue`, in which the unchanged fixture of version 1 must open whole and continue |
+| `TestPowerLossKeepsAPrefixOfWholeFrames` | It uses the new reader, and also forbids any report of damage |
+| `TestDamagedSpoolIsReported` | Any flip had to fail the start. `TestSpoolGivesUpOnlyDamagedFrames` also flips the last sync, truncates and deletes. Each frame must be read, or named by `data lost` |
+| The files of a drained spool, in `spooling_test.go`, `test/cli/frames_test.go` and the simulation | They allow one more file, the marks, and the first its 120 bytes |
+| The marks of the fixture of version 2 | Written again with the identity, before any release had that version. The test fixes the identity at 0 |
+| `TestLostPartStopsOnlyItsWriterAndItsSuccessors` | It no longer runs with `AllowIncomplete`, which `TestAllowIncompleteOmitsOnlyTheFramesOfLostParts` covers for each part |
+| `TestFollowerWaitsForACopyOfALostPart` | Its case "receipt" is split by that option |
+| Restore seeds | They accept a gap in a writer's frames only after a reported omission, and never before the frames that `mirror wait` covered |
+| The script of repeat-1 | Replaced by a Go test of the case that is left. `TestResumedCatRepeatsNoBlobWhoseReturnedCopyIsLost` has the script's case |
+
 ## Mark files from the start of an epoch
 
 Each log disk now starts an epoch with [a file that has the mark 0](mark-owners.md). The tests in `test/rules/marks_test.go` and `marks_seal_test.go` that took the only mark file now take the one with a mark above 0.

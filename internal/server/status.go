@@ -60,6 +60,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		status.Disks[index].ScrubAgeSeconds = s.repairer.FindScrubAge(disk.ID)
 	}
 	status.HasSilentMember = slices.ContainsFunc(snapshot.Peers, func(peer *topology.Peer) bool { return peer.IsSilent() && view.Projection.FindMember(peer.Name) >= 0 })
+	status.LacksRegistry = s.topology.LacksRegistry()
 	status.LostEpochs = s.listLostEpochs(view.History)
 	status.UnidentifiedLosses = s.waivers.ListLosses(view.History, snapshot.Chain)
 	status.Alarms = s.waivers.ListAlarms(status.UnidentifiedLosses)

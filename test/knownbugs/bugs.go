@@ -1,5 +1,5 @@
 // Package knownbugs lists the open bugs, each with a script that is expected to fail.
-// With a bug's fix, remove its row, its script and its line in the README or docs/known-issues.md.
+// With a bug's fix, remove its row, its script and its line in the README.
 package knownbugs
 
 type bug struct {
@@ -68,8 +68,36 @@ var openBugs = []bug{
 	{id: "link-3", script: "link_stalled_checkpoint_exceeds_deadline", isDeterministic: true, isSlow: true, needs: "modules"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "connector-1", script: "connector_unsynced_file_is_named_empty", needs: "loop"},
-
-	// Tokens
+	{id: "zarr-1", script: "python_s3_resumed_writer_reads_zeros", isSlow: true, needs: "s3fs"},
+	{id: "zarr-2", script: "python_s3_open_format2_array_reads_zeros", isSlow: true, needs: "s3fs"},
+	{id: "zarr-3", script: "python_s3fs_listing_cache_hides_lost_chunks", isSlow: true, needs: "s3fs"},
+	{id: "zarr-4", script: "python_zarr_mount_reads_lost_chunks_as_zeros", isSlow: true, needs: "s3fs fuse rclone"},
+	{id: "growth-1", script: "growth_many_long_names_kill_servers", isSlow: true, needs: "modules"},
+	{id: "growth-2", script: "growth_scrubbers_of_many_disks_exhaust_memory", isSlow: true, needs: "modules"},
+	{id: "growth-3", script: "growth_http_read_fills_server_disk", isSlow: true, needs: "modules tmpfs"},
+	{id: "growth-4", script: "growth_http_position_is_not_resumable", isSlow: true, needs: "modules"},
+	{id: "growth-5", script: "clients_sync_many_files_exceeds_memory_limit", isSlow: true},
+	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
+	{id: "offsite-2", script: "user_status_advises_waiver_before_restore", isSlow: true},
+	{id: "downgrade-1", script: "operate_registry_refuses_own_data_after_downgrade", isSlow: true, needs: "2f5e6884"},
+	{id: "downgrade-2", script: "operate_downgrade_after_waiver_refuses_new_names", isSlow: true, needs: "2f5e6884"},
+	{id: "rebuild-1", script: "operator_rebuild_lost_refused_after_restart", isSlow: true},
+	{id: "fill-1", script: "core_hung_read_blocks_repeated_append", isSlow: true, needs: "modules fuse"},
+	{id: "unstarted-1", script: "ledger2_unstarted_chain_blocks_reads_without_registry", isSlow: true},
+	{id: "follower-1", script: "suspect_follower_ignores_reachable_head", isSlow: true, needs: "nft"},
+	{id: "multipart-1", script: "operate_repeated_s3_upload_refused_at_quota", isSlow: true},
+	{id: "sync-1", script: "fixclients_sync_rereads_runs_for_foreign_damage", isSlow: true},
+	{id: "found-30", unreproduced: "the simulation accepts it, because the marks cannot prove more"},
+	{id: "upload-7", unreproduced: "no script is written yet"},
+	{id: "found-12", unreproduced: "no script is written yet"},
+	{id: "instrument-15", unreproduced: "no script is written yet"},
+	{id: "public-4", unreproduced: "no script is written yet"},
+	{id: "interface-2", unreproduced: "no script is written yet"},
+	{id: "reply-3", unreproduced: "no script is written yet"},
+	{id: "interface-3", unreproduced: "no script is written yet"},
+	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
+	{id: "found-35", unreproduced: "no script is written yet"},
+	{id: "pack-1", unreproduced: "no script is written yet"},
 }
 
 // fixedBugs keep their scripts, which must exit with 0, because no faster test shows their effect.

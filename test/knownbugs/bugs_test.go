@@ -13,17 +13,15 @@ import (
 
 var issueLine = regexp.MustCompile(`^- .+ \(([\w-]+)\)\.$`)
 
-// readKnownIssues returns the ID of each list item under "Known issues" in the README and in docs/known-issues.md.
+// readKnownIssues returns the ID of each list item under "Known issues" in the README.
 func readKnownIssues(t *testing.T) []string {
 	t.Helper()
 	readme, err := os.ReadFile("../../README.md")
 	testutil.RequireNoError(t, err)
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	page, err := os.ReadFile("../../docs/known-issues.md")
-	testutil.RequireNoError(t, err)
 	var ids []string
-	for line := range strings.SplitSeq(section+"\n"+string(page), "\n") {
+	for line := range strings.SplitSeq(section, "\n") {
 		if match := issueLine.FindStringSubmatch(line); match != nil {
 			ids = append(ids, match[1])
 		} else if strings.HasPrefix(line, "- ") {

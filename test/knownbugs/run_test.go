@@ -51,6 +51,7 @@ var requirementProbes = map[string]string{
 	"modules":    `go -C "$CHAINSTORE_SOURCE" mod download`,
 	"vdso":       `test "$(uname -m)" = x86_64`,
 	"b6cd9d4":    `git -C "$CHAINSTORE_SOURCE" cat-file -e b6cd9d4^{commit}`,
+	"2f5e6884":   `git -C "$CHAINSTORE_SOURCE" cat-file -e 2f5e6884^{commit}`,
 }
 
 func TestMain(m *testing.M) {
@@ -154,7 +155,7 @@ func runScripts(t *testing.T, bugs []bug, check func(sandbox, *testing.T, bug)) 
 		"AWS_EC2_METADATA_DISABLED=true",
 	}}
 	releaseBuilders := map[string]func() error{}
-	for _, commit := range []string{"b6cd9d4"} {
+	for _, commit := range []string{"b6cd9d4", "2f5e6884"} {
 		binary := filepath.Join(t.TempDir(), "chainstore")
 		releaseBuilders[commit] = sync.OnceValue(func() error { return buildRelease(root, commit, binary) })
 		sandbox.environment = append(sandbox.environment, "CHAINSTORE_"+strings.ToUpper(commit)+"="+binary)

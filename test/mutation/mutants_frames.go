@@ -115,6 +115,24 @@ var _ = registerMutants([]mutant{
 	{"R30", "A last piece passes for a frame after a lost part", assemblyScripts, []edit{
 		{"client/assembly/omission.go", " && first.layout.IsFrameStart(first.Length)", ""},
 	}},
+	{"R30", "A writer without its first part waits for no earlier one", testID{"internal/client/assembly", "TestRunsOfASpoolReturnEveryIntactFrameInOrder"}, []edit{
+		{"client/assembly/omission.go", " || w.isOrphan()", ""},
+	}},
+	{"R30", "A lost first part strands the last window of its predecessor", testID{"internal/client/assembly", "TestRunsOfASpoolReturnEveryIntactFrameInOrder"}, []edit{
+		{"client/assembly/orphan.go", "w.receiptCount = max(w.receiptCount, last)", ""},
+	}},
+	{"R30", "A split frame is begun before its loss is known", testID{"client", "TestAllowIncompleteOmitsASplitFrameThatIsNotHeld"}, []edit{
+		{"../client/catoutput.go", "range group.Parts[1:] {", "range group.Parts[:0] {"},
+	}},
+	{"R32", "The later marks of a copy pass for a truncation", testID{"internal/client/spool", "TestCopyWithLaterMarksEndsWithItsLastWholeFrame"}, []edit{
+		{"client/spool/marks.go", "identity != s.identity", "identity != s.identity && false"},
+	}},
+	{"R32", "Invalid marks without a segment pass for a new spool", testID{"internal/client/spool", "TestNextFrameDoesNotGoBackWithInvalidMarksAndADeletedSegment"}, []edit{
+		{"client/spool/recover.go", "if !hasMarks && s.marksFile != nil &&", "if false &&"},
+	}},
+	{"R32", "A segment of v0.6 is truncated without its position", testID{"internal/client/spool", "TestSpoolOfVersion1DrainsAFullDisk"}, []edit{
+		{"client/spool/spool.go", "if newest.isLegacy {", "if false {"},
+	}},
 	{"R32", "A restarted writer keeps its ID", nameWriterTest("TestClonedSpoolReusesNoNumber"), []edit{
 		{"client/spool/spool.go", "s.end = s.end.startWriter(config.Writer)", "if len(s.segments) == 0 {\n\t\ts.end = s.end.startWriter(config.Writer)\n\t}"},
 	}},

@@ -100,6 +100,8 @@ type writer struct {
 	lostEnd uint64
 	// omittedStart is zero, or the parts from it to next are skipped, and next may not start a frame.
 	omittedStart uint64
+	// maySkipFirstPart is true once no other writer has a frame that may precede those of this orphan.
+	maySkipFirstPart bool
 }
 
 // Assembler is not safe for concurrent use.
@@ -121,6 +123,8 @@ type Assembler struct {
 	// retired is nil, or has the next sequence of writers that were unloaded. That left keptCount writers.
 	retired   *spill.Map
 	keptCount int
+	// isOrphanCheckDue is true from EndScan until releaseOrphan has found none to release.
+	isOrphanCheckDue bool
 	// groupCount and copyCount only grow.
 	groupCount, copyCount uint64
 }
@@ -242,12 +246,20 @@ func (a *Assembler) isBeforePredecessor(w *writer) bool {
 	return w.predecessor.Sequence > 0 && a.findNext(w.predecessor.Writer) <= w.predecessor.Sequence
 }
 
-// TakeGroup returns the earliest next group of any writer, or nil if no writer has one.
-func (a *Assembler) TakeGroup() (*Group, error) {
+// updateReady leaves in a.ready only the writers that have a group.
+func (a *Assembler) updateReady() {
 	for _, w := range a.ready {
 		a.skipLostFrames(w)
 	}
 	a.ready = slices.DeleteFunc(a.ready, func(w *writer) bool { return !a.hasGroup(w) })
+}
+
+// TakeGroup returns the earliest next group of any writer, or nil if no writer has one.
+func (a *Assembler) TakeGroup() (*Group, error) {
+	a.updateReady()
+	for len(a.ready) == 0 && a.releaseOrphan() {
+		a.updateReady()
+	}
 	if err := a.checkRetired(); err != nil || len(a.ready) == 0 {
 		return nil, err
 	}
@@ -287,10 +299,11 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 // that had a receipt is lost, or with SkipsLostParts lets TakeGroup skip it. If isSuspected, another scan must decide that.
 func (a *Assembler) EndScan() (isSuspected bool, err error) {
 	for _, w := range a.ordered {
-		if !w.lacksSavedPart() {
+		isSuspected = isSuspected || w.isOrphan()
+		if !a.needsProof(w) {
 			continue
 		}
-		if w.missing > w.suspected {
+		if max(w.missing, w.lostEnd+1) > w.suspected {
 			w.suspected, w.suspicionCount = w.receiptCount, 0
 		}
 		w.suspicionCount++
@@ -304,19 +317,25 @@ func (a *Assembler) EndScan() (isSuspected bool, err error) {
 		// A skip may reach a later gap.
 		isSuspected = true
 	}
+	a.isOrphanCheckDue = isSuspected && a.SkipsLostParts
 	return isSuspected, nil
 }
 
 // FindSuspectedPart returns a missing part that had a receipt, or zero. It is lost only if EndScan says so.
 func (a *Assembler) FindSuspectedPart() record.RequestID {
-	if index := slices.IndexFunc(a.ordered, (*writer).lacksSavedPart); index >= 0 {
+	if index := slices.IndexFunc(a.ordered, func(w *writer) bool { return a.needsProof(w) || w.isOrphan() }); index >= 0 {
 		return record.RequestID{Writer: a.ordered[index].id, Sequence: a.ordered[index].missing}
 	}
 	return record.RequestID{}
 }
 
-func (w *writer) lacksSavedPart() bool {
-	return w.lostEnd < w.missing && w.missing <= w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor()
+// needsProof reports whether w may lack a part that had a receipt, and is not known to be lost. With SkipsLostParts,
+// the scans that release a predecessor also prove the gaps of its successors.
+func (a *Assembler) needsProof(w *writer) bool {
+	if w.isBehindPredecessor() {
+		return a.SkipsLostParts && max(w.missing, w.lostEnd+1) <= min(w.receiptCount, math.MaxUint64-1)
+	}
+	return w.lostEnd < w.missing && w.missing <= w.receiptCount && w.waiting[w.missing] == nil
 }
 
 // isBehindPredecessor reports whether w has a whole frame, which only its predecessor can hold back.

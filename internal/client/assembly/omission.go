@@ -22,9 +22,19 @@ func (r PartRange) DescribeOmission(location string) error {
 	return protocol.Errorf(protocol.DataLost, "omitted the frames in parts %d to %d of stream writer %x%s", r.Start, r.End-1, r.Writer, location)
 }
 
+// ListOpenGaps returns the first missing part of each writer that has later ones, unless it had a receipt.
+func (a *Assembler) ListOpenGaps() (gaps []record.RequestID) {
+	for _, w := range a.ordered {
+		if len(w.waiting) > 0 && w.missing > w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor() {
+			gaps = append(gaps, record.RequestID{Writer: w.id, Sequence: w.missing})
+		}
+	}
+	return gaps
+}
+
 // skipLostFrames moves w past each frame that has a lost part, and past each later part that may be a piece of one.
 func (a *Assembler) skipLostFrames(w *writer) {
-	if w.lostEnd == 0 || a.isBeforePredecessor(w) {
+	if w.lostEnd == 0 || w.isOrphan() || a.isBeforePredecessor(w) {
 		return
 	}
 	initial, unreported := w.next, w.next
@@ -100,6 +110,9 @@ func (a *Assembler) reportOmission(w *writer, parts rangeset.Range) {
 	var location string
 	if next := w.waiting[parts.End]; next != nil {
 		location = fmt.Sprintf(", which precede the part at offset %d of file %q", next.Offset, next.File)
+	}
+	if parts.Start == 1 && w.maySkipFirstPart {
+		location += "; if that writer continues a spool, the last frames of its previous run may be lost too"
 	}
 	a.OnOmission(PartRange{w.id, parts}.DescribeOmission(location))
 }

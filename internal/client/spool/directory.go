@@ -27,6 +27,8 @@ type Directory interface {
 	Rename(oldName, newName string) error
 	Remove(name string) error
 	Sync() error
+	// ReadIdentity returns a value that differs in a copy of the directory or of its marks, which must exist.
+	ReadIdentity() (uint64, error)
 }
 
 // File is an open file of a Directory. Its content and size are durable after Sync.

@@ -17,7 +17,7 @@ const (
 	marksName  = "marks"
 	marksMagic = "CSSM"
 	// The two records of the file have different writers. It fits into one sector, so a write of either is atomic.
-	storedCountOffset = 96
+	storedCountOffset = 104
 	marksBytes        = storedCountOffset + 16
 )
 
@@ -35,6 +35,7 @@ func (c *Config) computeBinding() uint64 {
 
 func (s *Spool) encodeMarks(m marks) []byte {
 	data := codec.AppendUint64(codec.AppendUint32([]byte(marksMagic), formatVersion), s.config.computeBinding())
+	data = codec.AppendUint64(data, s.identity)
 	data = appendChecksum(codec.AppendVarint(appendPosition(data, m.end), m.firstFrame), 0)
 	return append(data, make([]byte, storedCountOffset-len(data))...)
 }
@@ -43,7 +44,7 @@ func (s *Spool) encodeStoredCount(storedCount uint64) []byte {
 	return appendChecksum(codec.AppendUint64(nil, storedCount), checksum.Sum(s.config.computeBinding()))
 }
 
-// loadMarks opens the file if it exists, and sets s.marks and s.storedCount from its valid records.
+// loadMarks opens the file if it exists, and sets s.marks, s.isCopy and s.storedCount from its valid records.
 func (s *Spool) loadMarks() (isValid bool, err error) {
 	file, err := s.config.Directory.Open(marksName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -52,6 +53,9 @@ func (s *Spool) loadMarks() (isValid bool, err error) {
 		return false, err
 	}
 	s.marksFile = file
+	if s.identity, err = s.config.Directory.ReadIdentity(); err != nil {
+		return false, err
+	}
 	data := make([]byte, marksBytes)
 	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
 		return false, err
@@ -62,7 +66,7 @@ func (s *Spool) loadMarks() (isValid bool, err error) {
 	}
 	decoder := codec.NewDecoder(data)
 	isKnownFormat := string(decoder.ReadBytes(uint64(len(marksMagic)))) == marksMagic && decoder.ReadUint32() == formatVersion
-	binding := decoder.ReadUint64()
+	binding, identity := decoder.ReadUint64(), decoder.ReadUint64()
 	decoded := marks{readPosition(decoder), decoder.ReadVarint()}
 	readChecksum(decoder, data, 0)
 	if !isKnownFormat || decoder.Err() != nil {
@@ -71,7 +75,7 @@ func (s *Spool) loadMarks() (isValid bool, err error) {
 	if binding != s.config.computeBinding() {
 		return false, s.config.newForeignError(findSegmentHeader(s.config.Directory))
 	}
-	s.marks = decoded
+	s.marks, s.isCopy = decoded, identity != s.identity
 	return true, nil
 }
 
@@ -80,6 +84,10 @@ func (s *Spool) createMarks() error {
 	file, err := publishFile(s.config.Directory, marksName, append(s.encodeMarks(s.marks), s.encodeStoredCount(0)...))
 	if err != nil {
 		return err
+	}
+	// The marks have it before they cover a frame of that segment.
+	if s.identity, err = s.config.Directory.ReadIdentity(); err != nil {
+		return cmp.Or(err, file.Close())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -68,9 +68,12 @@ func (s *Spool) recoverSegments() error {
 			return fmt.Errorf("%s: %w", formatSegmentName(number), err)
 		}
 	}
+	if !hasMarks && s.marksFile != nil && (len(s.segments) == 0 || s.storedCount > s.end.NextFrame) {
+		return fmt.Errorf("%w: the marks are invalid and the newest frames are missing, so the next frame's number is unknown", ErrCorrupt)
+	}
 	s.storedCount = min(s.storedCount, s.end.NextFrame)
 	next := marks{s.end, s.marks.firstFrame}
-	if !hasMarks && len(s.segments) > 0 {
+	if (!hasMarks || s.isCopy) && len(s.segments) > 0 {
 		next.firstFrame = s.segments[0].start.NextFrame
 	}
 	// A killed writer may have renamed or deleted a file without a sync.
@@ -156,10 +159,11 @@ func (r *segmentReader) readSegmentHeader(config *Config, hasMarks bool, endFram
 
 // removeTornEnd truncates the newest segment to its whole frames, advances s.end to them, and syncs them, which a
 // killed writer may not have done. Only a frame beyond the marks can be torn. Without marks, any frame that has
-// its full length may have been sent, so it stays even if its payload is invalid.
+// its full length may have been sent, so it stays even if its payload is invalid. A copy ends with its last whole frame.
 func (s *Spool) removeTornEnd(r *segmentReader, hasMarks bool) error {
 	syncedEnd := s.marks.end.NextFrame
-	if r.start.Next.Sequence > 0 && r.start.NextFrame >= syncedEnd {
+	ignoresMarkedEnd := s.isCopy && r.start.Next.Sequence > 0
+	if ignoresMarkedEnd || r.start.Next.Sequence > 0 && r.start.NextFrame >= syncedEnd {
 		s.end = r.start
 	}
 	syncedBytes, keptBytes := r.offset, r.offset
@@ -178,7 +182,8 @@ func (s *Spool) removeTornEnd(r *segmentReader, hasMarks bool) error {
 		r.passEntry(&entry)
 		if entry.Frame < syncedEnd {
 			syncedBytes, keptBytes = r.offset, r.offset
-		} else if !entry.Continues {
+		}
+		if !entry.Continues && (entry.Frame >= syncedEnd || ignoresMarkedEnd) {
 			s.end, keptBytes = r.position, r.offset
 		}
 	}

@@ -3,6 +3,7 @@
 // A spool is a directory with the file "marks" and segments, NUMBER.spool. A segment has whole frames of one writer, and
 // is synced before the next one exists. Segments are deleted oldest first, and the newest always stays. The marks are synced after
 // the frames that they cover, and before those are sent. Either they or the newest segment tell the next writer its position.
+// The files of a copy may be of different moments, so its marks prove nothing about frames before or after its segments.
 //
 // Integers are little-endian, a varint is unsigned LEB128, a string is a varint length and its bytes, and a checksum is
 // CRC-64/NVME. Sizes are in bytes. A request ID is a writer (16) and a sequence (varint). A position is the request IDs
@@ -11,8 +12,8 @@
 //	header     "CSSP", version (4), cluster ID and prefix (strings), the first part's position, checksum (8)
 //	each part  "CSP2", request ID, its first frame's number and the payload's length (varints), the payload's
 //	           checksum (8), a record.Part (string), checksum (8), payload
-//	marks      "CSSM", version (4), the checksum of cluster ID and prefix (8), the position after the synced frames, the
-//	           first frame that is not deleted (varint), checksum (8); at offset 96, the count of stored frames (8), checksum (8)
+//	marks      "CSSM", version (4), the checksum of cluster ID and prefix (8), the directory's identity (8), the position after the
+//	           synced frames, the first frame that is not deleted (varint), checksum (8); at offset 104, the count of stored frames (8), checksum (8)
 //
 // The checksum of a part's header starts with the writer (16), the segment's number (8) and the header's offset (8).
 //
@@ -85,6 +86,9 @@ type Spool struct {
 	end, nextPart Position
 	marks         marks
 	storedCount   uint64
+	// identity is that of the directory. isCopy is true if Open found another in the marks.
+	identity uint64
+	isCopy   bool
 
 	// mutex guards the changes of these fields, and their use by the concurrent callers. It is not held during I/O.
 	mutex     sync.Mutex
@@ -223,7 +227,7 @@ func (s *Spool) Trim(acknowledgedCount uint64, includesNewest, isFinal bool) err
 	}
 	s.nextPart = s.end
 	err := s.startSegment()
-	if IsFull(err) && s.marksFile != nil {
+	if IsFull(err) {
 		if err = s.truncateNewest(); err == nil {
 			err = s.startSegment()
 		}
@@ -234,7 +238,8 @@ func (s *Spool) Trim(acknowledgedCount uint64, includesNewest, isFinal bool) err
 	return s.deleteSegments(acknowledgedCount)
 }
 
-// truncateNewest frees the space for the next segment, once every frame is acknowledged.
+// truncateNewest frees the space for the next segment, once every frame is acknowledged. A legacy segment
+// may have no marks, so its header takes the position.
 func (s *Spool) truncateNewest() error {
 	if err := s.saveMarks(marks{s.end, s.end.NextFrame}); err != nil {
 		return err
@@ -243,6 +248,14 @@ func (s *Spool) truncateNewest() error {
 	file, err := s.config.Directory.Open(formatSegmentName(newest.number))
 	if err != nil {
 		return err
+	}
+	if newest.isLegacy {
+		header := (&segmentHeader{legacyVersion, s.config.ClusterID, s.config.Prefix, s.end}).encode()
+		newest.headerBytes = int64(len(header))
+		_, err := file.WriteAt(header, 0)
+		if err := cmp.Or(err, s.syncFile(file)); err != nil {
+			return cmp.Or(err, file.Close())
+		}
 	}
 	return cmp.Or(file.Truncate(newest.headerBytes), file.Close())
 }

@@ -100,9 +100,13 @@ var (
 	fixtures       = map[string]string{firstSegment: fixturePath, "marks": marksFixturePath}
 )
 
+type fixedIdentityDirectory struct{ spool.Directory }
+
+func (fixedIdentityDirectory) ReadIdentity() (uint64, error) { return 0, nil }
+
 func TestWriterMatchesTheFixtures(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "spool")
-	directory := spool.SelectDirectory(t.Context(), path)
+	directory := fixedIdentityDirectory{spool.SelectDirectory(t.Context(), path)}
 	s, err := spool.Open(newConfig(directory, 1))
 	requireSuccess(t, err)
 	if _, err := spool.Open(newConfig(directory, 2)); !errors.Is(err, filelock.ErrLocked) {
@@ -152,6 +156,105 @@ func TestDamageToTheLastSyncOfVersion1IsNoTornEnd(t *testing.T) {
 	actual, damage, err := readParts(s)
 	if err != nil || !reflect.DeepEqual(actual, fixtureParts[:2]) || !slices.Equal(damage, []spool.DamageError{{1, 4}}) {
 		t.Errorf("parts = %+v, %v, %v; expected the first frame, and damage to frames 1 to 3", actual, damage, err)
+	}
+}
+
+// TestCopyWithLaterMarksEndsWithItsLastWholeFrame also requires that the same bytes are damage in the original.
+func TestCopyWithLaterMarksEndsWithItsLastWholeFrame(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "spool")
+		s, err := spool.Open(newConfig(spool.SelectDirectory(t.Context(), path), 1))
+		requireSuccess(t, err)
+		for _, part := range fixtureParts {
+			requireSuccess(t, appendPart(s, part), s.Sync())
+		}
+		info, err := os.Stat(filepath.Join(path, firstSegment))
+		requireSuccess(t, err, s.Close(), os.Truncate(filepath.Join(path, firstSegment), info.Size()-1))
+		expectedEnd, expectedDamage := spool.Position{NextFrame: 4, Predecessor: fixtureParts[2].request}, []spool.DamageError{{1, 4}}
+		if isCopy {
+			requireSuccess(t, os.CopyFS(path+"-copy", os.DirFS(path)))
+			path += "-copy"
+			expectedEnd, expectedDamage = spool.Position{NextFrame: 1, Predecessor: fixtureParts[1].request}, nil
+		}
+		for writer := byte(2); writer <= 3; writer++ {
+			s, err = spool.Open(newConfig(spool.SelectDirectory(t.Context(), path), writer))
+			requireSuccess(t, err)
+			expectedEnd.Next = record.RequestID{Writer: record.Digest{writer}, Sequence: 1}
+			actual, damage, err := readParts(s)
+			if err != nil || s.End() != expectedEnd || !reflect.DeepEqual(actual, fixtureParts[:2]) || !slices.Equal(damage, expectedDamage) {
+				t.Errorf("is_copy=%t: end = %+v with %d parts, %v, %v; expected %+v with 2 and %v", isCopy, s.End(), len(actual), damage, err, expectedEnd, expectedDamage)
+			}
+			requireSuccess(t, s.Close())
+		}
+	}
+}
+
+// writeLargeFrames returns a disk whose spool has one segment for each of three frames.
+func writeLargeFrames(t *testing.T) (*memoryfilesystem.FileSystem, *spool.Spool) {
+	disk := memoryfilesystem.New()
+	s, err := openSpool(disk, 1)
+	requireSuccess(t, err)
+	for range 3 {
+		requireSuccess(t, appendPart(s, storedPart{s.End().Next, record.Part{StartsFrame: true}, string(make([]byte, 4000))}), s.Sync())
+	}
+	return disk, s
+}
+
+func TestCopyWithEarlierMarksStartsWithItsFirstSegment(t *testing.T) {
+	disk, s := writeLargeFrames(t)
+	marks := disk.Content("/spool/marks")
+	requireSuccess(t, s.Trim(2, false, false), s.Close(), filesystem.WriteFileAtomically(disk, "/spool/marks", marks))
+	s, err := spool.Open(newConfig(spooltest.Directory{FileSystem: disk, Path: "/spool", Identity: 1}, 2))
+	requireSuccess(t, err)
+	if parts, damage, err := readParts(s); err != nil || len(parts) != 1 || damage != nil {
+		t.Errorf("%d parts, %v, %v; expected the last one", len(parts), damage, err)
+	}
+}
+
+func TestNextFrameDoesNotGoBackWithInvalidMarksAndADeletedSegment(t *testing.T) {
+	for _, remainingCount := range []int{0, 2} {
+		disk, s := writeLargeFrames(t)
+		s.RecordStored(3)
+		requireSuccess(t, s.Close())
+		disk.FlipBit("/spool/marks", 30)
+		for _, path := range disk.ListFiles("/spool")[remainingCount:3] {
+			disk.Delete(path)
+		}
+		if _, err := openSpool(disk, 2); !errors.Is(err, spool.ErrCorrupt) {
+			t.Errorf("error with %d segments = %v, expected %v", remainingCount, err, spool.ErrCorrupt)
+		}
+	}
+}
+
+// TestSpoolOfVersion1DrainsAFullDisk loses power at each operation of the Trim, and then lets it finish.
+func TestSpoolOfVersion1DrainsAFullDisk(t *testing.T) {
+	for lastStep, isStopped := 1, true; isStopped; lastStep++ {
+		disk := copyFixtures(t, legacyFixtures)
+		fullBytes := len(disk.Content("/spool/" + firstSegment))
+		s, err := openSpool(disk, 2)
+		requireSuccess(t, err)
+		stepCount := 0
+		disk.Hook = func(_ memoryfilesystem.Operation, path string) error {
+			if stepCount++; stepCount >= lastStep {
+				return syscall.EIO
+			}
+			if filepath.Ext(path) == ".tmp" {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		_ = s.Trim(4, true, true)
+		isStopped, disk.Hook = stepCount >= lastStep, nil
+		if actual := len(disk.Content("/spool/" + firstSegment)); !isStopped && actual >= fullBytes/2 {
+			t.Errorf("the segment has %d of %d bytes, expected only its header", actual, fullBytes)
+		}
+		disk.Crash(rand.New(rand.NewPCG(uint64(lastStep), 0)))
+		disk.Restart()
+		s, err = openSpool(disk, 3)
+		requireSuccess(t, err)
+		if _, damage, err := readParts(s); err != nil || damage != nil || s.End().NextFrame != 4 || s.End().Predecessor != fixtureParts[2].request {
+			t.Errorf("step %d: end = %+v, %v, %v; expected frame 4 after part 3", lastStep, s.End(), damage, err)
+		}
 	}
 }
 

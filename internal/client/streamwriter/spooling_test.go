@@ -23,7 +23,7 @@ import (
 const (
 	spoolPath      = "/spool"
 	testSpoolBytes = 256 << 10
-	marksBytes     = 112
+	marksBytes     = 120
 )
 
 func (c *fakeCluster) newSpoolConfig(disk *memoryfilesystem.FileSystem) Config {

@@ -88,8 +88,15 @@ func AssessChains(status client.Status) (chains []Chain) {
 	isRegistryUnusable := preventsEpochChanges(status.Registry)
 	for _, chain := range status.Chains {
 		assessed := assessChain(chain, reports, uses)
-		// The chain would not survive the next crash. FindClusterProblems states the cause.
-		if label := assessed.State.Label; isRegistryUnusable && (label == StateHealthy || label == StateRepairing) {
+		isolated := assessed.listServersWithoutRegistry()
+		// FindClusterProblems states a cause that concerns every chain.
+		if len(isolated) > 0 && !isRegistryUnusable {
+			assessed.Problems = append(assessed.Problems, Problem{Condition{"registry", SeverityWarning},
+				joinNames(isolated) + " cannot use the registry, which an epoch change needs\nCheck the network between them, and the servers' logs."})
+			slices.SortStableFunc(assessed.Problems, func(a, b Problem) int { return cmp.Compare(b.Severity, a.Severity) })
+		}
+		// Such a chain may not survive the next crash.
+		if label := assessed.State.Label; (isRegistryUnusable || len(isolated) > 1) && (label == StateHealthy || label == StateRepairing) {
 			assessed.State = Condition{StateDegraded, SeverityNotice}
 		}
 		chains = append(chains, assessed)
@@ -127,6 +134,15 @@ func assessChain(status client.ChainStatus, reports map[string]*client.ServerSta
 		}
 	}
 	return chain
+}
+
+func (c *Chain) listServersWithoutRegistry() (names []string) {
+	for _, server := range c.Servers {
+		if server.Report != nil && server.Report.LacksRegistry {
+			names = append(names, server.Name)
+		}
+	}
+	return names
 }
 
 func (c *Chain) addDiskUsage(server *Server) {

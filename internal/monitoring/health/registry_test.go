@@ -48,3 +48,16 @@ func TestChainIsNotHealthyWithoutAUsableRegistry(t *testing.T) {
 		}
 	}
 }
+
+func TestChainWhoseServersLackTheRegistryIsNotHealthy(t *testing.T) {
+	for isolatedCount, expected := range []string{StateHealthy, StateHealthy, StateDegraded} {
+		status := client.Status{Registry: []client.RegistryNode{{Role: "voter"}}, Chains: []client.ChainStatus{{Epoch: 1, Writable: true}}}
+		for index, name := range []string{"a", "b", "c"} {
+			status.Chains[0].Members = append(status.Chains[0].Members, client.MemberStatus{Name: name, Reachable: true})
+			status.Servers = append(status.Servers, client.ServerStatus{Name: name, LacksRegistry: index < isolatedCount})
+		}
+		if actual := AssessChains(status)[0]; actual.State.Label != expected || len(actual.Problems) != min(isolatedCount, 1) {
+			t.Errorf("isolated_count=%d: state = %s, problems = %v; expected %s", isolatedCount, actual.State.Label, actual.Problems, expected)
+		}
+	}
+}

@@ -276,8 +276,8 @@ func TestLookupThatTimesOutReplacesASilentConnection(t *testing.T) {
 		otherCall := peer.Reads.Start(protocol.TypeStatus, nil, nil, platform.System{}.NewSignal())
 		synctest.Wait()
 		finder := new(fakeServer).newFinder(servertest.NewSnapshot(peer))
-		for response := range finder.queryServers(protocol.LookupResponse{}, diskqueue.ErrStalled, protocol.LookupRequest{}) {
-			t.Errorf("response = %+v, expected none", response)
+		for response, err := range finder.queryServers(protocol.LookupResponse{}, diskqueue.ErrStalled, protocol.LookupRequest{}) {
+			t.Errorf("response = %+v, %v; expected none", response, err)
 		}
 		if !otherCall.IsDone() {
 			t.Error("the silent connection is still in use")

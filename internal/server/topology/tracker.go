@@ -48,6 +48,8 @@ type Tracker struct {
 	snapshot atomic.Pointer[Snapshot]
 	// isStoreScheduled is true while a task of retryStoringMap sleeps.
 	isStoreScheduled atomic.Bool
+	// failedRefreshCount counts the latest calls of RefreshMap that have got no version from the registry.
+	failedRefreshCount atomic.Int64
 
 	// mutex serializes the changes of snapshot.
 	mutex sync.Mutex
@@ -181,6 +183,11 @@ func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool, err error) {
 func (t *Tracker) RefreshMap() error {
 	known := t.Snapshot()
 	version, err := t.Registry.LatestNumber(registry.MapStream, RegistryTimeout)
+	if err != nil || version == 0 {
+		t.failedRefreshCount.Add(1)
+	} else {
+		t.failedRefreshCount.Store(0)
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("read the cluster map version: %w", err)
@@ -203,6 +210,9 @@ func (t *Tracker) RefreshMap() error {
 	}
 	return err
 }
+
+// LacksRegistry reports whether this server cannot use the registry. A single failure may be an election.
+func (t *Tracker) LacksRegistry() bool { return t.failedRefreshCount.Load() >= 2 }
 
 // readMap returns the registry's first map from version on.
 func (t *Tracker) readMap(version uint64) (*cluster.Map, error) {

@@ -14,6 +14,8 @@ import (
 type Directory struct {
 	FileSystem filesystem.FileSystem
 	Path       string
+	// Identity differs in a copy.
+	Identity uint64
 }
 
 func (d Directory) locate(name string) string { return filepath.Join(d.Path, name) }
@@ -55,6 +57,9 @@ func (d Directory) Remove(name string) error { return d.FileSystem.Remove(d.loca
 
 // Sync implements spool.Directory.
 func (d Directory) Sync() error { return d.FileSystem.SyncDirectory(d.Path) }
+
+// ReadIdentity implements spool.Directory.
+func (d Directory) ReadIdentity() (uint64, error) { return d.Identity, nil }
 
 type file struct{ filesystem.File }
 

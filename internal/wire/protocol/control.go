@@ -260,6 +260,8 @@ type ServerStatus struct {
 	// IsEpochConfirmed is true if the server confirmed, after the request arrived, that
 	// Projection is its chain's latest.
 	IsEpochConfirmed bool `json:"is_epoch_confirmed,omitempty"`
+	// LacksRegistry is true if the server's latest requests to the registry have failed.
+	LacksRegistry bool `json:"lacks_registry,omitempty"`
 	// IsFull is true if the server has no space for blobs.
 	IsFull bool `json:"is_full"`
 	// StoredBytes is the visible length of all of the chain's logs.

@@ -86,6 +86,10 @@ tests:
       - expr: *firing
         eval_time: 195m
         exp_samples: []
+      - expr: *firing
+        eval_time: 201m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreRegistryUnreachable"}', value: 1}
 
   - name: a registry node's certificate nears its expiry, and then no server reaches that node
     interval: 1m

@@ -1,0 +1,69 @@
+package assembly
+
+// This file orders the orphans: the writers whose part 1 is lost, which alone names the predecessor. All parts of that had
+// receipts before the orphan sent any, so each part with an earlier time is treated as one of it. See journal/skipping-lost-frames.md.
+
+import (
+	"math"
+	"slices"
+)
+
+// isOrphan reports whether part 1 of w is lost, and may not be skipped yet.
+func (w *writer) isOrphan() bool {
+	return w.lostEnd > 0 && w.next == 1 && w.waiting[1] == nil && !w.maySkipFirstPart
+}
+
+// findStartTime returns the earliest time of a waiting part of w and its successors, or math.MaxInt64.
+func (w *writer) findStartTime() (unixNanos int64) {
+	unixNanos = math.MaxInt64
+	for _, part := range w.waiting {
+		unixNanos = min(unixNanos, part.UnixNanos)
+	}
+	for _, successor := range w.successors {
+		unixNanos = min(unixNanos, successor.findStartTime())
+	}
+	return unixNanos
+}
+
+// releaseOrphan lets the earliest orphan skip its part 1, unless an earlier part waits for a proof. No writer may have a group.
+func (a *Assembler) releaseOrphan() (isReleased bool) {
+	if !a.isOrphanCheckDue {
+		return false
+	}
+	var earliest *writer
+	var startUnixNanos int64
+	for _, w := range a.ordered {
+		if !w.isOrphan() {
+			continue
+		}
+		if unixNanos := w.findStartTime(); earliest == nil || unixNanos < startUnixNanos {
+			earliest, startUnixNanos = w, unixNanos
+		}
+	}
+	if earliest == nil || startUnixNanos < math.MaxInt64 && a.assumeReceiptsBefore(startUnixNanos) && slices.ContainsFunc(a.ordered, a.needsProof) {
+		a.isOrphanCheckDue = false
+		return false
+	}
+	earliest.maySkipFirstPart = true
+	a.markReady(earliest)
+	return true
+}
+
+// assumeReceiptsBefore states what a lost part 1 may have stated: a receipt for each waiting part
+// before unixNanos, and for the rest of its frame. It reports whether there is such a part.
+func (a *Assembler) assumeReceiptsBefore(unixNanos int64) (hasEarlierPart bool) {
+	for _, w := range a.ordered {
+		var last uint64
+		for sequence, part := range w.waiting {
+			if part.UnixNanos < unixNanos {
+				last = max(last, sequence)
+			}
+		}
+		hasEarlierPart = hasEarlierPart || last > 0
+		for w.waiting[last] != nil && w.waiting[last].layout.Continues {
+			last++
+		}
+		w.receiptCount = max(w.receiptCount, last)
+	}
+	return hasEarlierPart
+}

@@ -1,0 +1,102 @@
+package assembly
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+)
+
+// drawSpoolRuns returns the parts of six runs of one spool, of which the first five lose about a third, and the first parts of the intact frames.
+func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record.RequestID) {
+	var predecessor record.RequestID
+	var unixNanos int64
+	for _, writer := range []byte("abcdef") {
+		sequence, windowParts := uint64(1), 1+random.Uint64N(8)
+		for range 1 + random.IntN(5) {
+			first, partCount, isIntact := sequence, 1+random.Uint64N(2), true
+			for ; sequence < first+partCount; sequence++ {
+				layout := record.Part{ReceiptCount: sequence - min(sequence, windowParts), StartsFrame: sequence == first, Continues: sequence+1 < first+partCount}
+				if sequence == 1 {
+					layout.Predecessor = predecessor
+				}
+				part := newPart(writer, sequence, layout)
+				unixNanos++
+				part.Length, part.UnixNanos = record.MinPieceBytes, unixNanos
+				isLost := writer != 'f' && random.IntN(3) == 0
+				if isIntact = isIntact && !isLost; !isLost {
+					stored = append(stored, part)
+				}
+			}
+			if isIntact {
+				intact = append(intact, record.RequestID{Writer: record.Digest{writer}, Sequence: first})
+			}
+		}
+		predecessor = record.RequestID{Writer: record.Digest{writer}, Sequence: sequence - 1}
+	}
+	return stored, intact
+}
+
+// TestRunsOfASpoolReturnEveryIntactFrameInOrder stops each reader at a random group, and resumes it.
+func TestRunsOfASpoolReturnEveryIntactFrameInOrder(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		stored, expected := drawSpoolRuns(random)
+		var actual []record.RequestID
+		var progress Progress
+		release := func(r *ordering.Record) {
+			stored = slices.DeleteFunc(stored, func(other ordering.Record) bool { return other == *r })
+		}
+		for remainingCount := 0; remainingCount == 0; {
+			a := NewAssembler(progress.Clone())
+			a.SkipsLostParts = true
+			for _, index := range random.Perm(len(stored)) {
+				if err := a.Add(stored[index]); err != nil {
+					t.Fatalf("seed=%d: %v", seed, err)
+				}
+			}
+			remainingCount = 1 + random.IntN(20)
+			for isSuspected, scanCount := true, 0; remainingCount > 0; {
+				if group, _ := a.TakeGroup(); group != nil {
+					actual = append(actual, group.Parts[0].Request)
+					progress.Add(group, 0, release)
+					remainingCount--
+					continue
+				}
+				if scanCount++; !isSuspected {
+					break
+				}
+				isFollowerScanning := a.FindSuspectedPart().Sequence > 0
+				if isSuspected, _ = a.EndScan(); isSuspected != isFollowerScanning || scanCount > 100 {
+					t.Fatalf("seed=%d: scan %d has is_suspected=%t, and a follower is_scanning=%t", seed, scanCount, isSuspected, isFollowerScanning)
+				}
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("seed=%d: frames = %x, expected %x", seed, actual, expected)
+		}
+	}
+}
+
+func TestOrphanPassesNoGapOfALaterPart(t *testing.T) {
+	a := NewAssembler(Progress{})
+	a.SkipsLostParts = true
+	for index, text := range []string{"a2r1", "b1", "b3r1"} {
+		part := parsePart(text)
+		part.UnixNanos = int64(index)
+		if err := a.Add(part); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 3 * lossScanCount {
+		for group, _ := a.TakeGroup(); group != nil; group, _ = a.TakeGroup() {
+			continue
+		}
+		_, _ = a.EndScan()
+	}
+	if actual := a.WaitingCount(); actual != 1 || a.writers[record.Digest{'b'}].next != 2 {
+		t.Errorf("%d parts wait, expected the one after the part in flight", actual)
+	}
+}
