@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	previousRelease    = "2f5e6884"
 	oldLoadHistoryName = "old-load.jsonl"
 
 	upgradeWorkerCount    = 4
@@ -38,7 +37,7 @@ func runProgram(t *testing.T, program string, arguments ...string) {
 }
 
 // buildPreviousRelease returns a directory with the programs chainstore and independent. It needs the git history.
-func buildPreviousRelease(t *testing.T) (directory string) {
+func buildPreviousRelease(t *testing.T, previousRelease string) (directory string) {
 	source, directory := t.TempDir(), t.TempDir()
 	archive := filepath.Join(source, "source.tar")
 	runProgram(t, "git", "-C", "../..", "archive", "--output", archive, previousRelease)
@@ -120,7 +119,13 @@ func expectOldAppendsSucceed(t *testing.T, run localRun) {
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	oldDirectory := buildPreviousRelease(t)
+	for _, commit := range []string{"0e7f4830", "2f5e6884"} {
+		t.Run(commit, func(t *testing.T) { testRollingUpgrade(t, commit) })
+	}
+}
+
+func testRollingUpgrade(t *testing.T, previousRelease string) {
+	oldDirectory := buildPreviousRelease(t, previousRelease)
 	oldBinary, oldProgram := filepath.Join(oldDirectory, "chainstore"), filepath.Join(oldDirectory, "independent")
 	newBinary := filepath.Join(t.TempDir(), "chainstore")
 	runProgram(t, "go", "build", "-o", newBinary, "github.com/rivenmoor/chainstore/cmd/chainstore")
@@ -131,7 +136,7 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 			run := localRun{
 				outputDirectory: t.TempDir(),
 				load:            load.Options{Seed: seed, WorkerCount: upgradeWorkerCount, Interval: 20 * time.Millisecond, BytesPerSecond: upgradeBytesPerSecond, MaxBytes: upgradeMaxBytes},
-				faults:          faults.Options{UpgradeBinary: newBinary, EpisodeNames: []string{"pause-heads", "kill-chain", "empty-disk", "kill-head-in-handover", "scans"}},
+				faults:          faults.Options{UpgradeBinary: newBinary, RaisesFormat: previousRelease == "2f5e6884", EpisodeNames: []string{"pause-heads", "kill-chain", "empty-disk", "kill-head-in-handover", "scans"}},
 			}
 			arguments := []string{"--s3", "--archive-disks", "2", "--base-port", reserveBasePort(t), "--secure=" + strconv.FormatBool(name == "tls")}
 			err := faults.RunDevCluster(t.Context(), oldBinary, run.joinPath("cluster"), arguments, func(cluster *faults.Cluster) error {

@@ -19,17 +19,21 @@ const UpgradeEpisodeName = "upgrade-host"
 const hostCount = 3
 
 // planUpgrade returns the runbook's upgrade of each host to binary. The episodes of mixed run after each host
-// but the last, while releases are mixed. At the end the map excludes the old release, and every node restarts.
-func planUpgrade(binary string, mixed []episode) (plan []episode) {
+// but the last, while releases are mixed. At the end the map excludes the old release if raisesFormat, and every node restarts.
+func planUpgrade(binary string, raisesFormat bool, mixed []episode) (plan []episode) {
 	for host := range hostCount {
 		plan = append(plan, episode{name: UpgradeEpisodeName, inject: func(i *injector, ctx context.Context) error { return i.upgradeHost(ctx, hostCount-1-host, binary) }})
 		if host < hostCount-1 {
-			plan = append(plan, episode{name: "refused-format", inject: (*injector).expectFormatRefusal})
+			if raisesFormat {
+				plan = append(plan, episode{name: "refused-format", inject: (*injector).expectFormatRefusal})
+			}
 			plan = append(plan, mixed...)
 		}
 	}
-	raiseFormat := func(i *injector, ctx context.Context) error { return i.raiseFormat(ctx, binary) }
-	return append(plan, episode{name: "raise-format", inject: raiseFormat}, episode{name: "kill-cluster", inject: (*injector).killCluster})
+	if raisesFormat {
+		plan = append(plan, episode{name: "raise-format", inject: func(i *injector, ctx context.Context) error { return i.raiseFormat(ctx, binary) }})
+	}
+	return append(plan, episode{name: "kill-cluster", inject: (*injector).killCluster})
 }
 
 // upgradeHost drains with the old command, and undrains with the new one.
