@@ -73,6 +73,13 @@ func (b *workBudget) measureLagDelay(now time.Time) time.Duration {
 	return b.tokens.MeasureLagDelay(now)
 }
 
+// chargeDial follows a handshake that the budget was not asked for.
+func (b *workBudget) chargeDial() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tokens.ChargeDial()
+}
+
 // refund follows a dial that has cost its server no handshake, or whose connection the client's calls need.
 func (b *workBudget) refund() {
 	b.mutex.Lock()

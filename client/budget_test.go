@@ -134,6 +134,26 @@ func TestKeyedAppendsFindTheSuccessorsOfAllHeads(t *testing.T) {
 	}
 }
 
+func TestClientFindsTheMapThatReplacesEveryServerOfItsChain(t *testing.T) {
+	const maxLatency = 6 * time.Second
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		home := m.warmUp(c)
+		for _, s := range m.chains[home].servers {
+			s.process.Kill()
+			s.host.PowerOff()
+		}
+		m.clusterMap = m.clusterMap.Next()
+		start := m.scheduler.Now()
+		m.process.Go(func() { _, _ = c.Append(t.Context(), "camera", []byte("frame"), Pinned()) })
+		for c.topology.clusterMap.Load().Version < m.clusterMap.Version && m.scheduler.Now()-start < maxLatency {
+			m.scheduler.Sleep(100 * time.Millisecond)
+		}
+		if actual := c.topology.clusterMap.Load().Version; actual != m.clusterMap.Version {
+			t.Errorf("map version = %d after %v, expected %d", actual, maxLatency, m.clusterMap.Version)
+		}
+	})
+}
+
 func TestLateReceiptsStopProbesAndDials(t *testing.T) {
 	const appendCount = 10
 	runMockWithLoad(t, 20, func(m *mockCluster, c *Client) {

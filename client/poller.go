@@ -58,6 +58,8 @@ type poller struct {
 
 	// answerDuration is the time that the last answer took, including any name lookup and handshake.
 	answerDuration atomic.Int64
+	// hasFreeDial exempts the next dial from admission by the budget, which the polls of a chain without a server would keep exhausted.
+	hasFreeDial atomic.Bool
 }
 
 func (p *poller) getAnswerDuration() time.Duration { return time.Duration(p.answerDuration.Load()) }
@@ -80,6 +82,12 @@ func (p *poller) refresh() {
 	defer p.mutex.Unlock()
 	p.refreshStart = p.topology.runtime.Now()
 	p.startTask()
+}
+
+func (p *poller) isPolling() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isRunning
 }
 
 func (p *poller) finishRefresh() {

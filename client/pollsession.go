@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/client/placement"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -27,6 +29,8 @@ type pollSession struct {
 	probes   []*probe
 	failures pollFailures
 	claim    budgetClaim
+	// clusterMap is the one that restartIfReplaced last saw, or nil.
+	clusterMap *cluster.Map
 	// isAwaited is true if a call watches the poller.
 	isAwaited bool
 }
@@ -53,6 +57,8 @@ type probe struct {
 	hasAnswer bool
 	// isDialCharged is true if the budget has paid for conn, and not refunded that.
 	isDialCharged bool
+	// isDialFree is true if conn has used poller.hasFreeDial.
+	isDialFree bool
 }
 
 func (p *probe) getCall() pooledCall { return pooledCall{p.call, p.conn, p.sendTime} }
@@ -113,15 +119,19 @@ func (s *pollSession) sendDueRequests(now time.Time) (wakeTime time.Time) {
 	if s.chain != nil && now.Sub(s.silenceStart).Abs() > probeTimeout {
 		s.topology.refreshMapAfterFailure(now) // Every server of the chain may have been replaced.
 	}
+	if s.chain != nil {
+		s.restartIfReplaced(now)
+	}
 	if isDue(s.hedgeTime, now) {
 		s.addProbe(now)
 	}
-	wakeTime = s.hedgeTime
+	// No event announces a newer map, and a refresh takes up to mapRefreshTimeout.
+	wakeTime = earlierTime(s.hedgeTime, now.Add(mapRefreshTimeout))
 	for _, p := range s.probes {
 		if p.call == nil && isDue(p.sendTime, now) {
 			p.call = p.conn.Start(protocol.TypeTopology, s.topology.encodeRequest(0, s.findAwaitedEpoch()), nil, s.signal)
 			p.sendTime = now
-			if p.isDialCharged && !p.hasAnswer {
+			if (p.isDialCharged || p.isDialFree) && !p.hasAnswer {
 				s.topology.pool.trackDial(p.getCall())
 			}
 		} else if p.call == nil {
@@ -129,6 +139,26 @@ func (s *pollSession) sendDueRequests(now time.Time) (wakeTime time.Time) {
 		}
 	}
 	return wakeTime
+}
+
+// restartIfReplaced starts a new pass once the cluster map names other servers for the chain, and closes the probes of the former ones.
+func (s *pollSession) restartIfReplaced(now time.Time) {
+	m := s.topology.clusterMap.Load()
+	previous := cmp.Or(s.clusterMap, m)
+	s.clusterMap = m
+	if previous == m {
+		return
+	}
+	addresses := listAddresses(m.Chains[s.chain.id].UsableServers())
+	if slices.Equal(addresses, listAddresses(previous.Chains[s.chain.id].UsableServers())) {
+		return
+	}
+	for _, p := range slices.Clone(s.probes) {
+		if !slices.Contains(addresses, p.conn.address) {
+			s.closeProbe(p)
+		}
+	}
+	s.queue, s.hedgeTime = nil, now
 }
 
 func (s *pollSession) drawPollInterval(now time.Time) time.Duration {
@@ -155,7 +185,8 @@ func (s *pollSession) addProbe(now time.Time) {
 	if len(s.queue) == 0 {
 		s.fillQueue()
 	}
-	isDialCharged, retryTime := s.chargeDial(now)
+	isDialFree := s.hasFreeDial.Swap(false)
+	isDialCharged, retryTime := s.chargeDial(isDialFree, now)
 	if !retryTime.IsZero() {
 		// Pollers that all tried again at once would get one dial between them.
 		s.hedgeTime = now.Add(addJitter(t.runtime, retryTime.Sub(now)*4/5) + time.Millisecond)
@@ -177,14 +208,14 @@ func (s *pollSession) addProbe(now time.Time) {
 		}
 		s.closeProbe(s.probes[index])
 	}
-	s.probes = append(s.probes, &probe{conn: t.pool.acquire(s.queue[0]), isDialCharged: isDialCharged})
+	s.probes = append(s.probes, &probe{conn: t.pool.acquire(s.queue[0]), isDialCharged: isDialCharged, isDialFree: isDialFree})
 	s.queue = s.queue[1:]
 }
 
 // chargeDial returns a retryTime unless the budget admits the next server. A call that needs a cluster map can do nothing else, so its dials are free.
-func (s *pollSession) chargeDial(now time.Time) (isCharged bool, retryTime time.Time) {
+func (s *pollSession) chargeDial(isFree bool, now time.Time) (isCharged bool, retryTime time.Time) {
 	pool := s.topology.pool
-	if len(s.queue) == 0 || s.chain == nil && s.isAwaited || pool.hasSession(s.queue[0]) {
+	if isFree || len(s.queue) == 0 || s.chain == nil && s.isAwaited || pool.hasSession(s.queue[0]) {
 		return false, time.Time{}
 	}
 	var claim *budgetClaim
@@ -206,7 +237,7 @@ func (s *pollSession) refundDial(p *probe) {
 // fillQueue starts a pass over the servers that have no probe.
 func (s *pollSession) fillQueue() {
 	if s.chain == nil {
-		s.queue = s.topology.listAllAddresses()
+		s.queue = s.topology.listMapSources()
 	} else {
 		s.queue = s.topology.listChainAddresses(s.chain)
 	}
@@ -263,6 +294,9 @@ func (s *pollSession) handleResponse(p *probe) {
 	if s.chain == nil {
 		s.finishRefresh()
 	}
+	if p.isDialFree && !p.hasAnswer {
+		s.topology.pool.budget.chargeDial()
+	}
 	if !p.hasAnswer {
 		s.hedgeTime = laterTime(s.hedgeTime, p.sendTime.Add(maxHedgeDelay))
 	}
@@ -277,6 +311,9 @@ func (s *pollSession) handleResponse(p *probe) {
 func (s *pollSession) handleFailure(p *probe, err error, now time.Time) {
 	s.recordFailure(p.conn.address, err)
 	s.closeProbe(p)
+	if p.isDialFree && isRefusedDial(err) && s.failures.count < roundLength {
+		s.hasFreeDial.Store(true)
+	}
 	// A server that refuses by a response has cost a connection, whose port stays in use for a minute.
 	_, isResponse := errors.AsType[*Error](err)
 	switch {

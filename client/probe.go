@@ -201,6 +201,8 @@ func (r *router) collectProbe(chain *chainView, serverRole role) {
 	isReadOnly := err == nil && chain.projection.Load() != nil && !hasWritableEpoch(chain)
 	if state.isDialCharged && (isReadOnly || isRefusedDial(err)) {
 		t.pool.budget.refund()
+	} else if state.isDialCharged && state.load != nil && state.load.IsStalled {
+		r.search.stalledDialTime = now
 	}
 	if serverRole == roleHead {
 		r.applyHeadProbe(chain, now)

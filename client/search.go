@@ -17,6 +17,8 @@ const (
 	visitTimeoutMultiple = 4
 	// A lasting overload delays the search's dials for up to maxSearchDelay. The polls find a failed head's successor much earlier.
 	maxSearchDelay = 20 * time.Second
+	// After a new connection to a stalled head, the next waits for half of the search's age, up to maxStalledDialInterval.
+	maxStalledDialInterval = 4 * time.Second
 	// A head whose queue is longer than maxAlternativeDelay is an alternative only if the search finds no other.
 	maxAlternativeDelay = 100 * time.Millisecond
 )
@@ -40,6 +42,8 @@ type searchPass struct {
 	// visitCount is the index in the ranking of the next chain, modulo its length.
 	visitCount int
 	skipped    []*chainView
+	// stalledDialTime is when a new connection last found a stalled head.
+	stalledDialTime time.Time
 }
 
 // searchRequest is one append's view of the search.
@@ -185,6 +189,11 @@ func (r *router) visitChain(request searchRequest, now time.Time) (retryTime tim
 			return earlierTime(moveTime, expiryTime)
 		}
 		if delay := r.measureDialDelay(earlierTime(s.startTime, request.suspected.since), maxSearchDelay, now); delay > 0 && request.suspected.refusal == causeStall && !r.topology.pool.hasSession(r.topology.locateServer(s.chain, roleHead)) {
+			return now.Add(delay)
+		}
+		// Servers that are forming their epochs need their processors.
+		interval := min(s.stalledDialTime.Sub(s.startTime).Abs()/2, maxStalledDialInterval)
+		if delay := interval - now.Sub(s.stalledDialTime).Abs(); delay > 0 && !r.topology.pool.hasSession(r.topology.locateServer(s.chain, roleHead)) {
 			return now.Add(delay)
 		}
 		if retryTime = r.probeHead(s.chain, &s.claim, now); !retryTime.IsZero() {

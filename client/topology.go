@@ -138,10 +138,35 @@ func (t *topology) listAllAddresses() []string {
 	return t.shuffleDistinct(addresses)
 }
 
+// listMapSources is listAllAddresses with the servers of the chains that are being polled last, since those may all be gone.
+func (t *topology) listMapSources() []string {
+	isPolled := map[string]bool{}
+	t.mutex.Lock()
+	chains := slices.Collect(maps.Values(t.chains))
+	t.mutex.Unlock()
+	for _, chain := range chains {
+		if chain.poller.isPolling() {
+			for _, server := range t.clusterMap.Load().Chains[chain.id].UsableServers() {
+				isPolled[server.Address] = true
+			}
+		}
+	}
+	var preferred, polled []string
+	for _, address := range t.listAllAddresses() {
+		if isPolled[address] {
+			polled = append(polled, address)
+		} else {
+			preferred = append(preferred, address)
+		}
+	}
+	return append(preferred, polled...)
+}
+
 // listChainAddresses returns the servers of chain, in the order that needs the fewest new connections. First are those
-// that are answering. The second member follows, since it succeeds a failed head or tail. Silent servers are last.
+// that are answering. The second member follows, since it succeeds a failed head or tail. Silent and replaced servers are last.
 func (t *topology) listChainAddresses(chain *chainView) []string {
 	addresses := listAddresses(t.clusterMap.Load().Chains[chain.id].UsableServers())
+	usable := slices.Clone(addresses)
 	var secondAddress string
 	if projection := chain.projection.Load(); projection != nil {
 		secondAddress = projection.Members[min(1, len(projection.Members)-1)].Address
@@ -157,7 +182,7 @@ func (t *topology) listChainAddresses(chain *chainView) []string {
 		switch isAnswering, isInUse := t.pool.inspect(address, answerLifetime); {
 		case isAnswering:
 			ranks[address] = -2
-		case isInUse:
+		case isInUse || !slices.Contains(usable, address):
 			ranks[address] = 1
 		case address == secondAddress:
 			ranks[address] = -1
@@ -297,6 +322,7 @@ func (t *topology) refreshMapAfterFailure(now time.Time) {
 	isDue := now.Sub(t.lastMapRefresh).Abs() >= failureRefreshInterval
 	if isDue {
 		t.lastMapRefresh = now
+		t.mapPoller.hasFreeDial.Store(true)
 	}
 	t.mutex.Unlock()
 	if isDue {

@@ -94,6 +94,8 @@ The wrong guesses were TCP's backoff, which reached only two steps, and the budg
 - Two chains that answered probes and refused writes passed an append back and forth without a pause. It now returns to a chain 250 ms after it left at the earliest.
 - With strict turns, only the oldest of 20 pollers got a dial in each round of retries, and the last found its epoch after 5 s. Turns now apply only while tokens are scarce, and the retries have jitter.
 - A starved searcher woke after its evidence had expired, and each reconnection started its delay anew, so it never moved. The evidence now lasts longer under lag, and the delay counts from the start of the search.
+- The map's refresh was background work, so the polls of a chain whose servers were all destroyed kept it waiting, and a client with an old map timed out after a restore. The restore seeds and a tester, a model, found that.
+  After a failure, one dial in 6 s now needs no admission, and goes to a server of another chain. A poller starts anew when the map replaces its servers.
 - Calls that waited for the breaker took a slot of the window first. Each then woke the next for ever. The breaker now comes first.
 
 ## Not built

@@ -97,6 +97,9 @@ func (b *Budget) selectDialInterval() time.Duration {
 	return unreachableInterval
 }
 
+// ChargeDial takes the cost of a Dial that was made without admission.
+func (b *Budget) ChargeDial() { b.spentTokens += expenseTokens[Dial] }
+
 // Refund reduces the cost of an admitted Dial to that of a Trial.
 func (b *Budget) Refund() {
 	b.spentTokens = max(0, b.spentTokens-expenseTokens[Dial]+expenseTokens[Trial])
