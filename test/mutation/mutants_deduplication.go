@@ -55,6 +55,12 @@ var _ = registerMutants([]mutant{
 	{"R4", "A lost payload blocks the redirects of its batch", nameScript("TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch"), []edit{
 		{"server/head/compare.go", "NeedsOnlyIndex: !original.Kind.HasPayload()", "NeedsOnlyIndex: false"},
 	}},
+	{"R4", "Lost metadata blocks a redirect that the index files have", nameScript("TestR4RecordsWithoutAPayloadAreRepeatedFromTheIndexFiles"), []edit{
+		{"server/repair/fill.go", "&& r.hasIndexedRecords(request.LogRange)", "&& false"},
+	}},
+	{"R4", "A corrupt index file counts as a copy of a redirect", nameScript("TestR4CorruptIndexFileIsNoCopyOfARedirect"), []edit{
+		{"server/repair/fill.go", " && r.hasIndexedRecords(request.LogRange)", ""},
+	}},
 	{"P5", "An append gets no_space from a stale cluster map", testID{"client", "TestNoSpaceNeedsTheCurrentMap"}, []edit{
 		{"../client/ranking.go", "o.sampleMap()", "m, true, error(nil)"},
 	}},

@@ -120,3 +120,53 @@ func TestR4RepeatedReservationRestoresACopyThatOnlyTheIndexLists(t *testing.T) {
 		expectEqual(s, "segment count", len(s.c.listLogFiles(1, ".log")), 1)
 	})
 }
+
+func TestR4RecordsWithoutAPayloadAreRepeatedFromTheIndexFiles(t *testing.T) {
+	t.Parallel()
+	for name, destroyBatch := range map[string]func(m *machine, path string){
+		"corrupt header":    func(m *machine, path string) { m.disks.FlipBit(path, 0) },
+		"truncated segment": func(m *machine, path string) { m.disks.Truncate(path, 0) },
+		"deleted segment":   func(m *machine, path string) { m.disks.Delete(path) },
+	} {
+		for _, kind := range []record.Kind{record.KindReserve, record.KindRedirect} {
+			t.Run(fmt.Sprintf("%s/kind %d", name, kind), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					original := s.newKeyedAppend("key", "blob").asRedirect(7)
+					if kind == record.KindReserve {
+						original = s.newWrite(record.KindReserve, "prefix", 0, "")
+						original.Length = 100
+					}
+					expected := s.sendWrite(original).expectReceipt()
+					s.sleep(settleDuration)
+					s.restartAll()
+					s.sleep(settleDuration)
+					for _, m := range s.machines {
+						destroyBatch(m, m.listLogFiles(1, ".log")[0])
+					}
+					expectEqual(s, "receipt", s.sendWrite(original.asRetry()).expectReceipt(), expected)
+
+					s.rebuildCatalogs()
+					s.sleep(settleDuration)
+					expectEqual(s, "receipt after a rebuild of the catalogs", s.sendWrite(original.asRetry()).expectReceipt(), expected)
+				})
+			})
+		}
+	}
+}
+
+func TestR4CorruptIndexFileIsNoCopyOfARedirect(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		redirect := s.newKeyedAppend("key", "blob").asRedirect(7)
+		s.sendWrite(redirect).expectReceipt()
+		s.sleep(settleDuration)
+		s.restartAll()
+		s.sleep(settleDuration)
+		for _, m := range s.machines {
+			m.disks.FlipBit(m.listLogFiles(1, ".log")[0], 0)
+		}
+		tail := s.findMachine(s.waitForMembers(s.a, s.b, s.c).Members[2])
+		tail.disks.FlipBit(tail.listLogFiles(1, ".idx")[0], 0)
+		s.sendWrite(redirect).expectError(protocol.Unavailable)
+	})
+}

@@ -91,7 +91,7 @@ func (r *Repairer) fillTarget(target protocol.LogRange, mode fillMode) (err erro
 	return nil
 }
 
-// AnswerFill is Fill, unless a pack or the metadata of the batch has the one record that request needs.
+// AnswerFill is Fill, unless a pack, the metadata of the batch or an index file has the one record that request needs.
 func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 	defer func() {
 		if errors.Is(err, storage.ErrNoSpace) {
@@ -108,7 +108,21 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 	if !request.IsForReceipt {
 		return r.fillForSeal(request.LogRange)
 	}
-	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: true, isForReceipt: true})
+	err = r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: true, isForReceipt: true})
+	if request.NeedsOnlyIndex && errors.Is(err, protocol.DataLost) && r.hasIndexedRecords(request.LogRange) {
+		return nil
+	}
+	return err
+}
+
+// hasIndexedRecords reads back the records of one batch from the index file of its segment. No other copy of them
+// remains if the metadata of the batch is lost on every server.
+func (r *Repairer) hasIndexedRecords(target protocol.LogRange) bool {
+	if _, isPack := r.Inventory.FindPack(target.Log, target.Range.Start); isPack {
+		return false
+	}
+	entries, end, isKnown := r.Reader.ListRecords(target.Log, target.Range)
+	return isKnown && len(entries) > 0 && end >= target.Range.End
 }
 
 // hasRecords reads back the metadata of one batch, since the index also lists what a lost disk or file had.

@@ -143,14 +143,11 @@ func holdsSalvagedRecord(m *machine, id batchID, expected receiptKey) (isHeld bo
 	return isHeld
 }
 
-// holdsIndexedPayload reports whether a segment of m has the synced, intact payload of the record expected of batch id, and an
-// intact index file of m locates it. The batch's own metadata may then be invalid.
-func (s *simulation) holdsIndexedPayload(m *machine, id batchID, expected receiptKey) bool {
+// holdsIndexedRecord reports whether an intact index file of m has the record expected of batch id, and a segment of m has its
+// synced, intact payload, if it has one. The batch's own metadata may then be invalid.
+func (s *simulation) holdsIndexedRecord(m *machine, id batchID, expected receiptKey) bool {
 	position, hasPayload := s.records.positions[batchRecord{id, expected}]
-	if !hasPayload {
-		return false
-	}
-	var isIntact, isIndexed bool
+	isIntact, isIndexed := !hasPayload, false
 	for _, directory := range m.directories {
 		m.disks.VisitDurable(formatLogPath(directory, id.log), func(path string, data []byte) {
 			switch classifyFile(path) {
@@ -158,7 +155,7 @@ func (s *simulation) holdsIndexedPayload(m *machine, id batchID, expected receip
 				isIndexed = isIndexed || isIndexOfRecord(data, id.logRange, expected)
 			case "segment":
 				_, start := parseSegmentPath(path)
-				if start <= position && position+expected.length <= start+min(uint64(len(data)), m.ledger.findPersistedLength(path)) {
+				if hasPayload && start <= position && position+expected.length <= start+min(uint64(len(data)), m.ledger.findPersistedLength(path)) {
 					isIntact = isIntact || checksum.Compute(data[position-start:][:expected.length]) == expected.checksum
 				}
 			}

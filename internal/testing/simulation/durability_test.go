@@ -105,6 +105,41 @@ func TestCheckCopiesCountsOnlyIntactRecordsOfASalvagedBatch(t *testing.T) {
 	}
 }
 
+func TestCheckCopiesCountsAnUnsyncedRecordOnlyIfItSurvivedAPowerLoss(t *testing.T) {
+	payload := []byte("payload")
+	sum, blockChecksums := record.ComputeChecksums(payload)
+	intact := batch.Item{Record: record.Record{Kind: record.KindWrite, Name: "prefix/intact", Length: uint64(len(payload)), Checksum: sum}, BlockChecksums: blockChecksums, Payload: payload}
+	torn := intact
+	torn.Record.Name = "prefix/torn"
+	b, storage := batch.Build(batch.Header{Log: cluster.EpochID{Number: 1}}, []batch.Item{intact, torn})
+	defer storage.Release()
+	stored := slices.Clone(b.Bytes)
+	stored[b.Entries[1].Location.Position] ^= 1
+	for name, testCase := range map[string]struct {
+		record        record.Record
+		survivedBytes int
+		expected      bool
+	}{
+		"intact record":                {intact.Record, len(stored), true},
+		"torn record":                  {torn.Record, len(stored), false},
+		"written after the power loss": {intact.Record, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &simulation{Scheduler: scheduler.New(0), records: newRecordIndex()}
+			s.registry = &registryStore{projections: map[cluster.EpochID]*cluster.Projection{b.Log: {}}}
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			second := s.addMachineWithSegment(t, b.Log, stored)
+			second.ledger = newLedger()
+			second.ledger.survivedLengths[second.disks.ListFiles("/")[0]] = uint64(testCase.survivedBytes)
+			r := testCase.record
+			err := s.checkCopies(dataRequest{epoch: 1}, protocol.Receipt{File: r.Name, Length: r.Length, Checksum: r.Checksum, Copies: 2})
+			if actual := err == nil; actual != testCase.expected {
+				t.Errorf("checkCopies = %v, expected success = %t", err, testCase.expected)
+			}
+		})
+	}
+}
+
 func TestCheckCopiesCountsARecordWithoutMetadataOnlyWithItsIndex(t *testing.T) {
 	payload := []byte("payload")
 	sum, blockChecksums := record.ComputeChecksums(payload)
@@ -139,6 +174,29 @@ func TestCheckCopiesCountsARecordWithoutMetadataOnlyWithItsIndex(t *testing.T) {
 			err := s.checkCopies(dataRequest{epoch: 1}, protocol.Receipt{File: r.Name, Length: r.Length, Checksum: r.Checksum, Copies: 2})
 			if actual := err == nil; actual != testCase.expected {
 				t.Errorf("checkCopies = %v, expected success = %t", err, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestCheckCopiesCountsAReservationWithoutMetadataOnlyWithItsIndex(t *testing.T) {
+	r := record.Record{Kind: record.KindReserve, Name: "prefix/file", Length: 100}
+	b, storage := batch.Build(batch.Header{Log: cluster.EpochID{Number: 1}}, []batch.Item{{Record: r}})
+	defer storage.Release()
+	builder := index.NewBuilder(b.Log, 0)
+	emptyIndex := builder.Encode()
+	builder.Add(b)
+	intactIndex, corruptIndex := builder.Encode(), builder.Encode()
+	corruptIndex[0] ^= 1
+	for name, data := range map[string][]byte{"intact index": intactIndex, "corrupt index": corruptIndex, "other index": emptyIndex, "no index": nil} {
+		t.Run(name, func(t *testing.T) {
+			s := &simulation{Scheduler: scheduler.New(0), records: newRecordIndex()}
+			s.registry = &registryStore{projections: map[cluster.EpochID]*cluster.Projection{b.Log: {}}}
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			s.addMachineWithSegment(t, b.Log, make([]byte, len(b.Bytes))).addFile(t, s, b.Log, "extent.idx", data)
+			err := s.checkCopies(dataRequest{epoch: 1}, protocol.Receipt{File: r.Name, Length: r.Length, Copies: 2})
+			if actual, expected := err == nil, name == "intact index"; actual != expected {
+				t.Errorf("checkCopies = %v, expected success = %t", err, expected)
 			}
 		})
 	}

@@ -239,7 +239,7 @@ func (s *simulation) listHolders(request dataRequest, key receiptKey) (holders [
 		isHeld := func(id batchID) bool {
 			return s.registry.projections[id.log].Chain == request.chain &&
 				(holdsBatch(m, id) || m.ledger.isLost(id, request.epoch) || holdsSalvagedRecord(m, id, key) || canReproduceBatch(m, id, "") ||
-					s.holdsPackedRecord(m, id, key) || s.holdsIndexedPayload(m, id, key))
+					s.holdsPackedRecord(m, id, key) || s.holdsIndexedRecord(m, id, key))
 		}
 		if slices.ContainsFunc(batches, isHeld) {
 			holders = append(holders, m.name)

@@ -196,6 +196,7 @@ type FillRequest struct {
 	Payload rangeset.Range `json:"payload,omitzero"`
 	// NeedsOnlyIndex states that the only record that must be held has no payload. A server that
 	// has the metadata of the batch then holds that record, even if the payload of another is lost.
+	// If no server supplies that metadata, an index file suffices.
 	NeedsOnlyIndex bool `json:"needs_only_index,omitempty"`
 }
 
