@@ -295,3 +295,8 @@ These follow [the design](client-budget.md).
 - `TestCancellationIsReported` has the same limit. Its runtime now ends a wait with its context, as the real one does. The scheduler's does not, so the test had depended on a waiting call's timers.
 - `TestSearchOfAnOutageAcceptsAnAnswerThatOutlastsItsInterval` states its delay of 800 ms, whose constant is gone.
 - `TestRunIdentity/lost_list` required `data lost` from a `sync` that has the saved list, which now restores it. It requires that error with an empty state directory and for a nested name, and checks the restored bytes.
+
+### An index file as the copy of a record without a payload
+
+The simulation's check of `copies` now counts an intact, synced index file that has a redirect or a reservation, as R4 does ([the bug](bugs/seed-5206832-redirect-without-metadata.md)).
+A missing, corrupt or other index file still fails, and so does a catalog row alone. A record with a payload needs that payload, as before.
