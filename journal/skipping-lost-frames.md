@@ -39,7 +39,7 @@ Only part 1 names the predecessor, and states the receipts of its last window. T
 
 Orphans start one at a time, the earliest first, and only when no other writer has a frame. Limits:
 
-- The order between an orphan and its predecessor rests on the heads' clocks, if both have gaps. An offset above the pause between two runs can reverse them.
+- The order between an orphan and its predecessor rests on the heads' clocks, if both have gaps. A backlog's runs are only a round trip apart, so a writer that has started earlier gets 1 s of tolerance. Two runs can still be reversed by a larger offset, or by one above the time between their first stored parts.
 - An earlier gap of an unrelated writer is passed too, and named. If that writer fills it later, this reader keeps it omitted.
 - Nothing shows lost parts at the very end of the predecessor, so the orphan's warning says that there may be some. If a backup restores them, a reader that has passed the orphan returns them late.
 - If the predecessor ends inside a frame, a position lacks that omission, and a resumed read after a waiver fails with `data lost` after all frames.

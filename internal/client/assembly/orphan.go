@@ -6,7 +6,11 @@ package assembly
 import (
 	"math"
 	"slices"
+	"time"
 )
+
+// maxClockOffset is how much later than an orphan's start the last parts of its predecessor may seem, by the clocks of other heads.
+const maxClockOffset = time.Second
 
 // isOrphan reports whether part 1 of w is lost, and may not be skipped yet.
 func (w *writer) isOrphan() bool {
@@ -49,16 +53,14 @@ func (a *Assembler) releaseOrphan() (isReleased bool) {
 	return true
 }
 
-// assumeReceiptsBefore states what a lost part 1 may have stated: a receipt for each waiting part
-// before unixNanos, and for the rest of its frame. It reports whether there is such a part.
+// assumeReceiptsBefore states what a lost part 1 may have stated: a receipt for each waiting part before unixNanos, and
+// for the rest of its frame. A writer that has started earlier gets maxClockOffset more. It reports whether there is such a part.
 func (a *Assembler) assumeReceiptsBefore(unixNanos int64) (hasEarlierPart bool) {
 	for _, w := range a.ordered {
-		var last uint64
-		for sequence, part := range w.waiting {
-			if part.UnixNanos < unixNanos {
-				last = max(last, sequence)
-			}
+		if w.next == 1 && w.findLastPartBefore(unixNanos) == 0 {
+			continue
 		}
+		last := w.findLastPartBefore(unixNanos + int64(maxClockOffset))
 		hasEarlierPart = hasEarlierPart || last > 0
 		for w.waiting[last] != nil && w.waiting[last].layout.Continues {
 			last++
@@ -66,4 +68,14 @@ func (a *Assembler) assumeReceiptsBefore(unixNanos int64) (hasEarlierPart bool) 
 		w.receiptCount = max(w.receiptCount, last)
 	}
 	return hasEarlierPart
+}
+
+// findLastPartBefore returns the highest sequence of a waiting part before unixNanos, or zero.
+func (w *writer) findLastPartBefore(unixNanos int64) (last uint64) {
+	for sequence, part := range w.waiting {
+		if part.UnixNanos < unixNanos {
+			last = max(last, sequence)
+		}
+	}
+	return last
 }

@@ -10,11 +10,12 @@ import (
 )
 
 // drawSpoolRuns returns the parts of six runs of one spool, of which the first five lose about a third, and the first parts of the intact frames.
+// The clock of each part but the first stored one of its run may be ahead by more than all runs take.
 func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record.RequestID) {
 	var predecessor record.RequestID
 	var unixNanos int64
 	for _, writer := range []byte("abcdef") {
-		sequence, windowParts := uint64(1), 1+random.Uint64N(8)
+		sequence, windowParts, earlierCount := uint64(1), 1+random.Uint64N(8), len(stored)
 		for range 1 + random.IntN(5) {
 			first, partCount, isIntact := sequence, 1+random.Uint64N(2), true
 			for ; sequence < first+partCount; sequence++ {
@@ -25,6 +26,9 @@ func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record
 				part := newPart(writer, sequence, layout)
 				unixNanos++
 				part.Length, part.UnixNanos = record.MinPieceBytes, unixNanos
+				if len(stored) > earlierCount {
+					part.UnixNanos += random.Int64N(2) * int64(maxClockOffset/2)
+				}
 				isLost := writer != 'f' && random.IntN(3) == 0
 				if isIntact = isIntact && !isLost; !isLost {
 					stored = append(stored, part)
@@ -85,7 +89,7 @@ func TestOrphanPassesNoGapOfALaterPart(t *testing.T) {
 	a.SkipsLostParts = true
 	for index, text := range []string{"a2r1", "b1", "b3r1"} {
 		part := parsePart(text)
-		part.UnixNanos = int64(index)
+		part.UnixNanos = int64(index) * int64(maxClockOffset)
 		if err := a.Add(part); err != nil {
 			t.Fatal(err)
 		}
