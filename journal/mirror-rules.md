@@ -41,3 +41,16 @@ The comparisons are in package `lineage`. The agent, `mirror verify`, `enable` a
 - A log's bytes are the same in every generation, because one process writes it. Its length is not, so seals and epochs come from one generation.
 - A new generation does not carry the limits of an earlier restore. While that restore's gap is unwaived, `mirror restore --chain` can therefore extend its logs by what the old site uploaded late.
 - A restore whose servers never mirrored an epoch is replaced by its parent if that has more. Doing so always would break the repetition of a command that has already filled a part of the registry.
+
+## What a new generation accepts
+
+Wrong guess: `--new-generation` accepts the loss of whatever only an earlier generation has. A tester, a model, rolled a chain back after that command, and nothing noticed.
+
+| Option | Result |
+| --- | --- |
+| Record the accepted losses, and count the rest of the earlier generation as evidence | Also covers what the old session uploads during the command. But the command and every starting agent would list all earlier logs, and the evidence would go with that generation |
+| **Record each chain's confirmed position** | Two requests per chain. The agent needs no earlier generation. Chosen |
+
+- The position is that of the last writable epoch, since a rebuild may abandon a read-only one.
+- A restore counts it only as far as another generation holds that log, so it refuses for nothing that the store lacks.
+- A chain that confirms no position fails the command. Skipping it would leave unprotected just the chain that is about to be started from copies.

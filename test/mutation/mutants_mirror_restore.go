@@ -113,22 +113,31 @@ var _ = registerMutants([]mutant{
 		{"mirror/repository/failure.go", "checkErr != nil || hasEveryKey", "checkErr != nil || hasEveryKey || true"},
 	}},
 	{"R35", "A restore trusts the record of a pack under another key", testID{"test/rules", "TestR35RestoreNeedsEveryKey"}, []edit{
-		{"mirror/logreader/holdings.go", "listed.hasRecord && hasEveryKey[listed.Ancestor]", "listed.hasRecord"},
+		{"mirror/logreader/holdings.go", "\t\t_, err = r.openPack(listed)\n", ""},
 	}},
 	{"R35", "A range is salvaged while the mirror is silent", testID{"test/rules", "TestR35SalvageWaitsForTheMirror"}, []edit{
 		{"server/repair/salvage.go", "if input.isFallbackUnknown {", "if false {"},
 	}},
 	{"R34", "An abandoned read-only epoch is a rollback", testID{"test/rules", "TestR34AbandonedReadOnlyBranchIsNoRollback"}, []edit{
-		{"mirror/lineage/lineage.go", "projection != nil && !projection.IsWritable()", "false"},
+		{"mirror/lineage/lineage.go", "if projection.IsWritable() {", "if true {"},
 	}},
 	{"R36", "A restore ignores the other generations", testID{"test/rules", "TestR36RestoreReturnsWhatOnlyAnEarlierGenerationHolds"}, []edit{
 		{"mirror/repository/parent.go", "r.generation.Ancestors, r.otherGenerations)", "r.generation.Ancestors)"},
 	}},
 	{"R36", "A restore uses a generation that lacks epochs", testID{"test/rules", "TestR36RestoreNamesAnEarlierGenerationWithMoreEpochs"}, []edit{
-		{"mirror/recovery/site.go", "!isSelected && site.Checkpoint == nil", "false"},
+		{"mirror/recovery/site.go", "!isSelected && i.repository.FindParent() == 0", "false"},
+	}},
+	{"R36", "A restore ignores a log whose projection is lost", testID{"test/rules", "TestR36RestoreRefusesALogWhoseProjectionIsLost"}, []edit{
+		{"mirror/recovery/history.go", "if isIncluded && s.valid[log] == nil", "if isIncluded && false && s.valid[log] == nil"},
+	}},
+	{"R34", "A new generation accepts a later rollback", testID{"test/rules", "TestR34RollbackAfterTheStartOfAGenerationIsNotAccepted"}, []edit{
+		{"mirror/repository/generation.go", "StartPositions = startPositions", "StartPositions = nil"},
+	}},
+	{"R35", "An inaccessible generation counts as empty", testID{"test/rules", "TestR35InaccessibleGenerationProvesNoLoss"}, []edit{
+		{"mirror/logreader/reader.go", "range inaccessible {", "range inaccessible[:0] {"},
 	}},
 	{"R36", "A restore ignores bytes beyond a final seal", testID{"test/rules", "TestR36RestoreRefusesBytesBeyondAFinalSeal"}, []edit{
-		{"mirror/recovery/omissions.go", "evidence.CheckSeal(chain, history, epoch)", "error(nil)"},
+		{"mirror/recovery/omissions.go", "evidence.CheckSeal(chain, history, epoch); err != nil", "evidence.CheckSeal(chain, history, epoch); false"},
 	}},
 	{"R36", "A restore continues an abandoned one", testID{"test/rules", "TestR36RestoreSkipsAnAbandonedOne"}, []edit{
 		{"ops/admin/restoresource.go", "err != nil || site.HasRun", "true"},

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +36,8 @@ func (s *mirrorScript) startPartialGeneration() {
 }
 
 // loseMirroredBlob rolls the servers back to before a blob that the mirror has, and lets them seal its log.
-func (s *mirrorScript) loseMirroredBlob() (kept, lost protocol.Receipt) {
+// It calls beforeRollback, unless nil, once the mirror has the blob.
+func (s *mirrorScript) loseMirroredBlob(beforeRollback func()) (kept, lost protocol.Receipt) {
 	kept = s.appendBlob("kept blob")
 	s.sleep(settleDuration)
 	var restorations []func()
@@ -45,6 +47,9 @@ func (s *mirrorScript) loseMirroredBlob() (kept, lost protocol.Receipt) {
 	}
 	lost = s.appendBlob("lost blob")
 	s.mirrorEverything()
+	if beforeRollback != nil {
+		beforeRollback()
+	}
 	s.killAll()
 	for index, m := range s.machines {
 		restorations[index]()
@@ -102,7 +107,7 @@ func TestR36RestoreKeepsALossThatANewGenerationHasAccepted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runMirrorScript(t, func(s *mirrorScript) {
-				kept, lost := s.loseMirroredBlob()
+				kept, lost := s.loseMirroredBlob(nil)
 				s.startPartialGeneration()
 				restoreMethods[name](s)
 				s.startAgent()
@@ -122,7 +127,7 @@ func TestR36RestoreRefusesBytesBeyondAFinalSeal(t *testing.T) {
 			t.Parallel()
 			runMirrorScript(t, func(s *mirrorScript) {
 				cutEpoch := s.readLatestProjection().ID()
-				kept, lost := s.loseMirroredBlob()
+				kept, lost := s.loseMirroredBlob(nil)
 				history := s.readHistory()
 				restore, site := s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)}
 				_, err := admin.RestoreChain(context.Background(), restore, 0, nil)
@@ -191,13 +196,17 @@ func TestR36RestoreSkipsAnAbandonedOne(t *testing.T) {
 
 // continueGenerationAsEarlierRelease revokes a token, and stores the cluster's metadata in generation 2, as v0.6 did after `mirror enable`.
 func (s *mirrorScript) continueGenerationAsEarlierRelease() {
-	ctx := context.Background()
 	s.changeMap(func(next *cluster.Map) { next.RevokedTokens = []string{strings.Repeat("01", 16)} })
 	s.enableGeneration(2, loadAgentKeys())
-	target, err := repository.Open(ctx, s.store, loadAgentKeys(), layout.Root{ClusterID: clusterID, Generation: 2})
+	s.storeMetadata(2, s.readMap(), s.readHistory())
+}
+
+func (s *mirrorScript) storeMetadata(generation uint32, m *cluster.Map, history *cluster.History) {
+	ctx := context.Background()
+	target, err := repository.Open(ctx, s.store, loadAgentKeys(), layout.Root{ClusterID: clusterID, Generation: generation})
 	s.requireNoError(err)
-	s.requireNoError(target.Write(ctx, layout.Key{Kind: layout.KindMap, Number: s.readMap().Version}, s.readMap().Encode()))
-	for _, projection := range s.readHistory().Page(1, protocol.MaxHistoryPage) {
+	s.requireNoError(target.Write(ctx, layout.Key{Kind: layout.KindMap, Number: m.Version}, m.Encode()))
+	for _, projection := range history.Page(1, protocol.MaxHistoryPage) {
 		s.requireNoError(target.Write(ctx, layout.Key{Kind: layout.KindProjection, Log: projection.ID()}, projection.Encoded()))
 	}
 }
@@ -218,6 +227,25 @@ func TestR36RestoreRefusesLogsWhoseMapIsLost(t *testing.T) {
 	})
 }
 
+// storeAbandonedBranch stores read-only successors of the current epoch, and returns their keys.
+func (s *mirrorScript) storeAbandonedBranch() []string {
+	earlier := s.store.ListKeys("/projections/")
+	branch := s.configureSuccessor()
+	branch.Members, branch.Seals[0].PendingMembers = branch.Members[:1], []string{"b", "c"}
+	source, err := repository.Open(context.Background(), s.store, loadAgentKeys(), layout.Root{ClusterID: clusterID, Generation: 1})
+	s.requireNoError(err)
+	// Readers meet the branches in the order of their checksums.
+	for cluster.NewProjection(branch).ID().Checksum > 1<<56 {
+		branch.Reason += "."
+	}
+	for range 3 {
+		projection := cluster.NewProjection(branch)
+		s.requireNoError(source.Write(context.Background(), layout.Key{Kind: layout.KindProjection, Log: projection.ID()}, projection.Encoded()))
+		branch.Epoch, branch.Parent = projection.Epoch+1, projection.ID()
+	}
+	return slices.DeleteFunc(s.store.ListKeys("/projections/"), func(key string) bool { return slices.Contains(earlier, key) })
+}
+
 // A rebuild of the registry abandons a read-only epoch that only a lost server knew.
 func TestR34AbandonedReadOnlyBranchIsNoRollback(t *testing.T) {
 	t.Parallel()
@@ -227,19 +255,7 @@ func TestR34AbandonedReadOnlyBranchIsNoRollback(t *testing.T) {
 			runMirrorScript(t, func(s *mirrorScript) {
 				reservation := s.reserveRange(10)
 				s.mirrorEverything()
-				branch := s.configureSuccessor()
-				branch.Members, branch.Seals[0].PendingMembers = branch.Members[:1], []string{"b", "c"}
-				source, err := repository.Open(context.Background(), s.store, loadAgentKeys(), layout.Root{ClusterID: clusterID, Generation: 1})
-				s.requireNoError(err)
-				// Readers meet the branches in the order of their checksums.
-				for cluster.NewProjection(branch).ID().Checksum > 1<<56 {
-					branch.Reason += "."
-				}
-				for range 3 {
-					projection := cluster.NewProjection(branch)
-					s.requireNoError(source.Write(context.Background(), layout.Key{Kind: layout.KindProjection, Log: projection.ID()}, projection.Encoded()))
-					branch.Epoch, branch.Parent = projection.Epoch+1, projection.ID()
-				}
+				s.storeAbandonedBranch()
 				s.restartAll()
 				s.waitForFinalSeals()
 				s.sendRangeWrite(reservation).expectReceipt()

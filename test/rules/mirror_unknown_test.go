@@ -52,7 +52,9 @@ func (s *mirrorScript) verifyReplicas() {
 // enableGeneration does what `mirror enable` does with keys, which the next agent gets.
 func (s *mirrorScript) enableGeneration(generation uint32, keys repository.Keys) {
 	enableID := s.control.Uint64()
-	s.requireNoError(repository.Initialize(context.Background(), s.store, keys, loadEscrowKeys(), layout.Root{ClusterID: clusterID, Generation: generation}, enableID))
+	startPositions, err := agent.ConfirmStartPositions(context.Background(), agent.Config{Runtime: s.control, Network: s.sockets}, s.readMap())
+	s.requireNoError(err)
+	s.requireNoError(repository.Initialize(context.Background(), s.store, keys, loadEscrowKeys(), layout.Root{ClusterID: clusterID, Generation: generation}, enableID, startPositions...))
 	s.changeMap(func(next *cluster.Map) { next.Mirror = &cluster.Mirror{Generation: generation, EnableID: enableID} })
 	s.agentKeys = keys
 	s.waitForMap()

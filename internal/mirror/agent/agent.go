@@ -76,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 				hasStarted, lastMessage = true, ""
 				err = s.run(ctx)
 			}
+			err = s.explainFailure(ctx, err)
 			s.close()
 			if err != nil && ctx.Err() == nil {
 				s.reportFailure(ctx, err)
@@ -219,7 +220,9 @@ func (s *session) close() {
 func (s *session) addChains(ctx context.Context) error {
 	var added []*chain
 	for _, described := range s.getMap().Chains[len(s.chains):] {
-		added = append(added, newChain(s.tasks, described.ID, s.isRepair || s.mirror.FindAgent(described.ID) == s.Name))
+		c := newChain(s.tasks, described.ID, s.isRepair || s.mirror.FindAgent(described.ID) == s.Name)
+		c.evidence.AddPosition(s.repository.FindStartPosition(c.id))
+		added = append(added, c)
 	}
 	owned := slices.DeleteFunc(slices.Clone(added), func(c *chain) bool { return !c.isOwned })
 	if err := s.runParallel(len(owned), chainConcurrency, func(index int) error {

@@ -75,9 +75,9 @@ func TestPollDetectsARollback(t *testing.T) {
 			}
 			c := newChain(s.tasks, 0, true)
 			c.evidence.AddKey(layout.Key{Kind: layout.KindChunk, Log: first.ID(), Range: rangeset.Range{End: 8192}})
-			c.evidence.AddProjection(first.ID(), nil)
+			c.evidence.AddPosition(protocol.ChainPosition{Epoch: first.ID()})
 			if testCase.stored != nil {
-				c.evidence.AddProjection(testCase.stored.ID(), nil)
+				c.evidence.AddPosition(protocol.ChainPosition{Epoch: testCase.stored.ID()})
 			}
 			s.chains = []*chain{c}
 			for range 2 {

@@ -44,7 +44,7 @@ type chain struct {
 	storedProjections map[uint64][]cluster.EpochID
 	storedEpoch       uint64
 
-	// evidence has every key that was listed or uploaded. checkedHistory contains it, and is nil after a listing.
+	// evidence has the start position, and every key that was listed or uploaded. checkedHistory contains it, and is nil after a listing.
 	evidence       lineage.Evidence
 	checkedHistory *cluster.History
 	// isContained is true if the last poll has shown that the chain's history contains polled and evidence.

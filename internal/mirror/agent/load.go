@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -52,13 +53,12 @@ func (s *session) readObjects(ctx context.Context, c *chain, directory string, r
 func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObject, error) {
 	var earlierEpoch uint64
 	s.withMutex(func() { earlierEpoch = c.storedEpoch })
-	isValid := map[cluster.EpochID]bool{}
 	valid, damage, err := s.readObjects(ctx, c, layout.KindProjection.ChainPrefix(c.id), func(key layout.Key) error {
 		projection, err := s.repository.ReadProjection(ctx, key)
 		if err == nil {
 			s.withMutex(func() {
-				isValid[key.Log], c.checkedHistory = true, nil
-				c.evidence.AddProjection(key.Log, projection)
+				c.checkedHistory = nil
+				c.evidence.AddProjection(projection)
 			})
 		}
 		return err
@@ -68,12 +68,6 @@ func (s *session) loadProjections(ctx context.Context, c *chain) ([]damagedObjec
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, damaged := range damage {
-		if !isValid[damaged.key.Log] {
-			c.evidence.AddProjection(damaged.key.Log, nil)
-			c.checkedHistory = nil
-		}
-	}
 	stored := map[uint64][]cluster.EpochID{}
 	for _, key := range valid {
 		stored[key.Log.Number] = append(stored[key.Log.Number], key.Log)
@@ -212,6 +206,8 @@ func (s *session) listPacks(ctx context.Context, c *chain, visit func(storedPack
 		case record.kind == layout.KindDamaged:
 			damage = append(damage, damagedObject{entry.Key, s.repository.NewDamageError(entry.Key, errors.New("it has failed a read"))})
 		case record.kind == "":
+		case entry.SizeBytes == objectstore.UnknownSize:
+			damage = append(damage, damagedObject{entry.Key, s.repository.CheckSizeIsKnown(entry)})
 		case record.encryptedBytes != uint64(entry.SizeBytes):
 			cause := fmt.Errorf("it has %d bytes, expected %d", entry.SizeBytes, record.encryptedBytes)
 			damage = append(damage, damagedObject{entry.Key, s.repository.NewDamageError(entry.Key, cause)})

@@ -34,7 +34,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	}
 	var authorities []string
 	if len(s.Authorities) > 0 {
-		if authorities, err = s.repository.ListAuthorities(ctx, false); err != nil {
+		if err := s.repository.List(ctx, layout.KindAuthority.Prefix(), func(entry repository.Entry) { authorities = append(authorities, entry.Name) }); err != nil {
 			return err
 		}
 	}
@@ -105,7 +105,7 @@ func (s *session) storeProjections(c *chain, source *position) error {
 		}
 		s.withMutex(func() {
 			c.storedProjections[next] = append(c.storedProjections[next], projection.ID())
-			c.evidence.AddProjection(projection.ID(), projection)
+			c.evidence.AddProjection(projection)
 		})
 	}
 }

@@ -155,17 +155,18 @@ func (s *session) describeChain(c *chain) protocol.MirrorReport {
 	return report
 }
 
-// reportFailure tells the servers why the session has ended, and withdraws its coverage.
+// reportFailure tells the servers why the session has ended, and withdraws its coverage. It follows close.
 func (s *session) reportFailure(ctx context.Context, failure error) {
 	m := s.getMap()
 	platform.RunParallel(s.Runtime, len(m.Chains), len(m.Chains), func(index int) {
 		if s.mirror.FindAgent(uint32(index)) != s.Name {
 			return
 		}
-		addresses := listAddresses(&m.Chains[index])
+		addresses, report := listAddresses(&m.Chains[index]), s.newReport(uint32(index), cmp.Or(s.rollback, failure))
+		report.IsClusterBehind = s.rollback != nil
 		platform.RunParallel(s.Runtime, len(addresses), len(addresses), func(position int) {
 			// A server that gets no reports says so itself.
-			_ = s.servers.callJSON(ctx, addresses[position], protocol.TypeMirrorReport, s.newReport(uint32(index), failure), nil)
+			_ = s.servers.callJSON(ctx, addresses[position], protocol.TypeMirrorReport, report, nil)
 		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -55,16 +56,11 @@ func (s *session) checkAgainstStore(c *chain, history *cluster.History, projecti
 			return err
 		}
 	}
-	var directories []string
 	for _, seal := range projection.Seals {
-		// A chunk is deleted only after its pack exists.
 		if log := history.FindID(seal.Epoch); seal.IsFinal() {
-			directories = append(directories, layout.KindChunk.LogPrefix(c.id, log), layout.KindPack.LogPrefix(c.id, log))
-		}
-	}
-	for _, directory := range directories {
-		if err := s.listEvidence(s.tasks.Context(), c, directory, func(repository.Entry) {}); err != nil {
-			return err
+			if err := s.listLogEvidence(c, log); err != nil {
+				return err
+			}
 		}
 	}
 	s.mutex.Lock()
@@ -76,7 +72,17 @@ func (s *session) checkAgainstStore(c *chain, history *cluster.History, projecti
 	return err
 }
 
-// loadForeignEpochs adds the stored projections of c that history lacks to its evidence.
+// listLogEvidence adds the keys of a log of c to its evidence. A chunk is deleted only after its pack exists.
+func (s *session) listLogEvidence(c *chain, log cluster.EpochID) error {
+	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindPack} {
+		if err := s.listEvidence(s.tasks.Context(), c, kind.LogPrefix(c.id, log), func(repository.Entry) {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadForeignEpochs adds the stored projections of c that history lacks to its evidence. A failed one counts only through the keys of its log.
 func (s *session) loadForeignEpochs(c *chain, history *cluster.History) error {
 	entries, err := s.repository.ListAll(s.tasks.Context(), layout.KindProjection.ChainPrefix(c.id))
 	for index := 0; err == nil && index < len(entries); index++ {
@@ -87,11 +93,10 @@ func (s *session) loadForeignEpochs(c *chain, history *cluster.History) error {
 		}
 		var projection *cluster.Projection
 		if projection, err = s.repository.ReadProjection(s.tasks.Context(), key); repository.IsObjectFailure(err) {
-			projection, err = nil, nil
-		}
-		if err == nil {
+			err = s.listLogEvidence(c, key.Log)
+		} else if err == nil {
 			s.withMutex(func() {
-				c.evidence.AddProjection(key.Log, projection)
+				c.evidence.AddProjection(projection)
 				c.checkedHistory = nil
 			})
 		}
@@ -148,6 +153,37 @@ func (s *session) fetchConfirmedMap(address string) (*cluster.Map, error) {
 		err = protocol.Errorf(protocol.Unavailable, "server %s or the agent needs an upgrade", address)
 	}
 	return m, err
+}
+
+// explainFailure returns failure, which ends the session, or the rollback that has caused it: the
+// cluster has lost the start of a later generation, so the one that it names is superseded or has other keys.
+func (s *session) explainFailure(ctx context.Context, failure error) error {
+	if !isConfigurationError(failure) {
+		return failure
+	}
+	m := s.getMap()
+	successor, err := repository.FindSuccessor(ctx, s.Store, s.Keys, layout.Root{ClusterID: m.ClusterID, Generation: s.mirror.Generation}, s.mirror.EnableID)
+	if err != nil || successor == 0 {
+		return failure
+	}
+	var addresses []string
+	for index := range m.Chains[:min(len(m.Chains), maxKnownEndpoints/cluster.ReplicaCount)] {
+		addresses = append(addresses, listAddresses(&m.Chains[index])...)
+	}
+	// The registry has every map that existed before this request.
+	if err := tryEach(addresses, func(address string) (err error) {
+		m, err = s.fetchConfirmedMap(address)
+		return err
+	}); err != nil {
+		return protocol.Errorf(protocol.Unavailable, "the store has the later generation %d, and the cluster map is not confirmed: %v", successor, err)
+	}
+	if len(addresses) == 0 || !reflect.DeepEqual(m.Mirror, s.mirror) {
+		return failure
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rollback = fmt.Errorf("%w: the cluster map names generation %d, but had generation %d", lineage.ErrNotContained, s.mirror.Generation, successor)
+	return s.describeRollback()
 }
 
 // recordIfRollback returns err. If that shows a rollback, and the cluster's side isConfirmed as current, it stops all uploads.

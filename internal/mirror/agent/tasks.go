@@ -96,7 +96,8 @@ func (s *session) answerTask(chainID uint32, task protocol.MirrorTask) (*buffer.
 	}
 	switch {
 	case task.Holdings != nil:
-		return encodeResult(s.logs.ListHoldings(logreader.Log{Chain: chainID, ID: task.Holdings.Log}, task.Holdings.Suspected))
+		holdings, err := s.logs.ListHoldings(logreader.Log{Chain: chainID, ID: task.Holdings.Log}, task.Holdings.Suspected)
+		return encodeResult(protocol.MirrorHoldingsResult{MirrorHoldings: holdings, ProvesAbsence: true}, err)
 	case task.PackList != nil:
 		return encodeResult(s.logs.ListPacks(logreader.Log{Chain: chainID, ID: task.PackList.Log}, task.PackList.Ranges))
 	case task.Records != nil:

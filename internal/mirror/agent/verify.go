@@ -56,7 +56,7 @@ func Verify(ctx context.Context, config Config, request Verification) ([]ChainRe
 	s.isRepair = true
 	defer s.close()
 	if err := s.open(ctx); err != nil {
-		return nil, err
+		return nil, s.explainFailure(ctx, err)
 	}
 	chains := s.listOwnedChains()
 	results := make([]ChainResult, len(chains))

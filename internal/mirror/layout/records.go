@@ -18,6 +18,9 @@ type Generation struct {
 	Ancestors []uint32 `json:"ancestors,omitempty"`
 	// LogLimits end the logs that had no final seal at those restores, whatever an earlier agent has added since.
 	LogLimits []LogLimit `json:"log_limits,omitempty"`
+	// StartPositions has, by chain, the confirmed end of the last log when `mirror enable` started this generation
+	// beside an earlier one. The operator has accepted no loss before those. A restore's generation has none.
+	StartPositions []protocol.ChainPosition `json:"start_positions,omitempty"`
 }
 
 // LogLimit is the length at which a restore has ended a log.

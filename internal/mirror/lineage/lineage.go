@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // ErrNotContained marks a difference that shows that the cluster is behind its mirror, if the cluster's side is current.
@@ -53,18 +54,21 @@ func CheckMap(current, mirrored *cluster.Map) error {
 // bytes get a key, so that holds also for an object that is damaged or unreadable.
 // The zero value is empty. It is not safe for concurrent use.
 type Evidence struct {
-	// epochs has the projections by their number. last has the highest one.
+	// epochs has the writable ones by their number. last has the highest one.
 	epochs  map[uint64][]cluster.EpochID
 	last    cluster.EpochID
 	logEnds map[cluster.EpochID]uint64
 }
 
-// AddProjection records an epoch. projection is its content, or nil if that is unknown. A read-only
-// epoch is left out: it has no log, and a rebuild of the registry may abandon it without a loss.
-func (e *Evidence) AddProjection(id cluster.EpochID, projection *cluster.Projection) {
-	if projection != nil && !projection.IsWritable() {
-		return
+// AddProjection records an epoch. A read-only one is left out: it has no log, and a rebuild of the registry may abandon
+// it without a loss. A damaged or unreadable projection may be such a one, so only the keys of its log show that epoch.
+func (e *Evidence) AddProjection(projection *cluster.Projection) {
+	if projection.IsWritable() {
+		e.addEpoch(projection.ID())
 	}
+}
+
+func (e *Evidence) addEpoch(id cluster.EpochID) {
 	if e.epochs == nil {
 		e.epochs = map[uint64][]cluster.EpochID{}
 	}
@@ -76,12 +80,27 @@ func (e *Evidence) AddProjection(id cluster.EpochID, projection *cluster.Project
 	}
 }
 
-// AddKey records the key of an object with a log range.
+// AddKey records the key of an object with a log range. That also shows its epoch, whose projection
+// the store may have lost, unless it is inherited: a restore may have given that epoch up.
 func (e *Evidence) AddKey(key layout.Key) {
+	if e.addLogEnd(key.Log, key.Range.End); key.Ancestor == 0 {
+		e.addEpoch(key.Log)
+	}
+}
+
+// AddPosition records that the chain has committed position, which is zero or in a writable epoch.
+func (e *Evidence) AddPosition(position protocol.ChainPosition) {
+	if position.Epoch.Number > 0 {
+		e.addLogEnd(position.Epoch, position.Bytes)
+		e.addEpoch(position.Epoch)
+	}
+}
+
+func (e *Evidence) addLogEnd(log cluster.EpochID, end uint64) {
 	if e.logEnds == nil {
 		e.logEnds = map[cluster.EpochID]uint64{}
 	}
-	e.logEnds[key.Log] = max(e.logEnds[key.Log], key.Range.End)
+	e.logEnds[log] = max(e.logEnds[log], end)
 }
 
 // LastEpoch returns an epoch with the highest number, or zero.

@@ -4,6 +4,7 @@ package logreader
 // report that the mirror lacks a range repeats the failed reads of it, and then passes requireProof (R35).
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -179,12 +180,13 @@ func (r *Reader) requireProof(log Log, objects []object, ranges rangeset.Set) er
 	var records []repository.Entry
 	isListed := false
 	for _, listed := range objects {
-		if !listed.isUnknown() || !listed.affects(ranges) {
+		isUnlisted := listed.listingErr != nil && len(ranges) > 0
+		if !isUnlisted && (!listed.isUnknown() || !listed.affects(ranges)) {
 			continue
 		}
 		if !isListed {
 			var err error
-			if records, err = r.Repository.ListAll(r.Context, layout.KindAbandoned.LogPrefix(log.Chain, log.ID)); err != nil {
+			if records, _, err = r.Repository.ListAccessible(r.Context, layout.KindAbandoned.LogPrefix(log.Chain, log.ID)); err != nil {
 				return err
 			}
 			isListed = true
@@ -194,7 +196,7 @@ func (r *Reader) requireProof(log Log, objects []object, ranges rangeset.Set) er
 		}) {
 			continue
 		}
-		if err := r.AcceptUnreadable(listed.Key, listed.damage.cause); err != nil {
+		if err := r.AcceptUnreadable(listed.Key, cmp.Or(listed.listingErr, listed.damage.cause)); err != nil {
 			return err
 		}
 	}

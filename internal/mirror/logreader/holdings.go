@@ -101,8 +101,8 @@ func collectHoldings(objects []object) (holdings protocol.MirrorHoldings) {
 	return holdings
 }
 
-// VerifyHoldings is ListHoldings with a proof for all that the mirror lacks below length. It trusts the record of a pack
-// if the keys suffice for its generation, and checks that the other objects are readable, as far as they are needed.
+// VerifyHoldings is ListHoldings with a proof for all that the mirror lacks below length. It checks that the objects are
+// readable, as far as they are needed. Of a pack it reads only the start and the end, on which all of that depends.
 func (r *Reader) VerifyHoldings(log Log, length uint64) (protocol.MirrorHoldings, error) {
 	for attempt := 1; ; attempt++ {
 		listed, err := r.listCurrentObjects(log, nil)
@@ -117,6 +117,12 @@ func (r *Reader) VerifyHoldings(log Log, length uint64) (protocol.MirrorHoldings
 		}
 		objects := r.applyDamage(listed)
 		holdings := collectHoldings(objects)
+		// A record shows that the log had the range of its pack, so a restore names that also at the log's end.
+		for _, listed := range objects {
+			if listed.hasRecord && listed.damage.isUnusable {
+				holdings.Damaged = holdings.Damaged.Union(holdings.Held.Gaps(listed.usable))
+			}
+		}
 		return holdings, r.requireProof(log, objects, holdings.Held.Gaps(rangeset.Range{End: length}))
 	}
 }
@@ -124,21 +130,8 @@ func (r *Reader) VerifyHoldings(log Log, length uint64) (protocol.MirrorHoldings
 // verifyObjects checks objects until each offset below length has a readable one, or none is left.
 func (r *Reader) verifyObjects(objects []object, length uint64) error {
 	var verified rangeset.Set
-	var unchecked []object
-	hasEveryKey := map[uint32]bool{}
-	for _, listed := range slices.Backward(objects) {
-		if _, isKnown := hasEveryKey[listed.Ancestor]; listed.hasRecord && !isKnown {
-			var err error
-			if hasEveryKey[listed.Ancestor], err = r.Repository.HasEveryKey(r.Context, listed.Ancestor); err != nil {
-				return err
-			}
-		}
-		if listed.hasRecord && hasEveryKey[listed.Ancestor] {
-			verified = verified.Union(listed.held)
-		} else {
-			unchecked = append(unchecked, listed)
-		}
-	}
+	unchecked := slices.Clone(objects)
+	slices.Reverse(unchecked)
 	for {
 		// Each pass assumes that its objects are readable, and the next one replaces those that were not.
 		var selected, rest []object
@@ -196,9 +189,12 @@ func (r *Reader) ListRecords(log Log, bounds rangeset.Range) (protocol.RecordLis
 		return protocol.RecordList{}, err
 	}
 	objects = slices.DeleteFunc(slices.Clone(objects), func(listed object) bool {
-		return listed.Kind != layout.KindSalvaged || listed.usable.Start > bounds.Start || listed.usable.End <= bounds.Start
+		return listed.listingErr == nil && (listed.Kind != layout.KindSalvaged || listed.usable.Start > bounds.Start || listed.usable.End <= bounds.Start)
 	})
 	for _, listed := range objects {
+		if listed.listingErr != nil {
+			continue
+		}
 		salvaged, err := r.Repository.ReadSalvaged(r.Context, listed.Key)
 		if r.recordWholeRead(listed.Key, err); repository.IsObjectFailure(err) {
 			continue

@@ -62,7 +62,7 @@ func (r *Reader) ReadLog(log Log, bounds rangeset.Range, needsProof bool) (data 
 
 func selectOverlapping(objects []object, bounds rangeset.Range) (selected []object) {
 	for index := range objects {
-		if objects[index].usable.Overlaps(bounds) {
+		if objects[index].usable.Overlaps(bounds) || objects[index].listingErr != nil {
 			selected = append(selected, objects[index])
 		}
 	}
@@ -88,7 +88,7 @@ func (r *Reader) ReadAll(log Log, ranges rangeset.Set) error {
 			data.Release()
 		}
 	}
-	return nil
+	return r.requireProof(log, objects, ranges.Subtract(stored.Held))
 }
 
 // readObjects fills the supplied parts of destination, which stands for bounds. intact is what it has read of those
@@ -123,7 +123,7 @@ func (r *Reader) readObjects(objects []object, bounds rangeset.Range, destinatio
 	}
 	// A salvaged range is listed last, and is the best copy of its batches.
 	for _, source := range slices.Backward(objects) {
-		if source.Kind != layout.KindChunk {
+		if source.Kind != layout.KindChunk && source.listingErr == nil {
 			readParts(source, rangeset.Set{source.usable}, true)
 		}
 	}

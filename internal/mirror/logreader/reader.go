@@ -77,6 +77,15 @@ type object struct {
 	// applyDamage sets damage, and moves what that affects from held to failed.
 	damage objectDamage
 	failed rangeset.Set
+	// listingErr marks the placeholder for the unknown objects of an inaccessible generation. Its usable is empty.
+	listingErr error
+}
+
+// newPlaceholder returns a pack of the whole log whose attempt is the number of generation, so that an operator can give it up like an object.
+func newPlaceholder(log Log, generation repository.InaccessibleGeneration) object {
+	const logBytes = 1 << 62
+	key := layout.Key{Kind: layout.KindPack, Chain: log.Chain, Log: log.ID, Range: rangeset.Range{End: logBytes}, Attempt: uint64(generation.Number), Ancestor: generation.Number}
+	return object{Entry: repository.Entry{Key: key}, listingErr: generation.Cause}
 }
 
 // New returns a reader that has listed nothing yet.
@@ -151,9 +160,12 @@ func (r *Reader) findListing(log Log) (*listing, uint64) {
 func (r *Reader) listStore(log Log) (objects []object, err error) {
 	records := map[layout.Key]repository.Entry{}
 	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindVerified, layout.KindIncomplete, layout.KindPack, layout.KindSalvaged} {
-		entries, err := r.Repository.ListAll(r.Context, kind.LogPrefix(log.Chain, log.ID))
+		entries, inaccessible, err := r.Repository.ListAccessible(r.Context, kind.LogPrefix(log.Chain, log.ID))
 		if err != nil {
 			return nil, err
+		}
+		for _, generation := range inaccessible {
+			objects = append(objects, newPlaceholder(log, generation))
 		}
 		for _, entry := range entries {
 			listed := object{Entry: entry, usable: r.Repository.LimitRange(entry.Key)}

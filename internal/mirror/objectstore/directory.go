@@ -26,6 +26,8 @@ const (
 	// syncIntervalBytes keeps each sync of a large file far below progressTimeout.
 	syncIntervalBytes = 64 << 20
 	listingBatchSize  = 4096
+	// errCorruptMetadata is Linux's EUCLEAN, which package syscall lacks on other systems.
+	errCorruptMetadata = syscall.Errno(117)
 )
 
 // Directory is a Store with one file per object.
@@ -63,9 +65,14 @@ func (d *Directory) classifyError(err error) error {
 	return protocol.Errorf(protocol.Unavailable, "store %s: %v", d, err)
 }
 
-// classifyReadError is classifyError for a read of one file.
+// isUnreadable reports whether err may concern only one file or directory. XFS and ext4 return EBADMSG and EUCLEAN for corrupt metadata.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errCorruptMetadata) || errors.Is(err, fs.ErrPermission)
+}
+
+// classifyReadError is classifyError for a read of one file or directory.
 func (d *Directory) classifyReadError(err error) error {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+	if isUnreadable(err) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, d.classifyError(err))
 	}
 	return d.classifyError(err)
@@ -228,7 +235,7 @@ func (d *Directory) listEntries(directory string) ([]fs.DirEntry, error) {
 		return nil, d.checkRoot()
 	}
 	if err != nil {
-		return nil, d.classifyError(err)
+		return nil, d.classifyReadError(err)
 	}
 	return entries, nil
 }
@@ -239,7 +246,7 @@ func (d *Directory) List(ctx context.Context, directory string, visit func(Objec
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.checkRoot()
 	} else if err != nil {
-		return d.classifyError(err)
+		return d.classifyReadError(err)
 	}
 	defer func() { _ = filesystem.RunDetached(d.detacher, opened.Close) }() // Nothing was written.
 	for {
@@ -250,7 +257,7 @@ func (d *Directory) List(ctx context.Context, directory string, visit func(Objec
 		}); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return d.classifyError(err)
+			return d.classifyReadError(err)
 		}
 		slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 		for _, entry := range entries {
@@ -276,9 +283,12 @@ func (d *Directory) visitFile(key string, visit func(Object)) error {
 		info, err = os.Stat(d.locate(key))
 		return err
 	})
-	if err == nil {
+	switch {
+	case err == nil:
 		visit(Object{key, info.Size()})
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	case isUnreadable(err):
+		visit(Object{key, UnknownSize})
+	case !errors.Is(err, fs.ErrNotExist):
 		return d.classifyError(err)
 	}
 	return nil

@@ -22,9 +22,11 @@ func TestDirectoryNamesTheCauseOfAFailure(t *testing.T) {
 }
 
 func TestReadErrorProvesNoDamage(t *testing.T) {
-	actual := NewDirectory("/mirror").classifyReadError(fmt.Errorf("read: %w", syscall.EIO))
-	if !errors.Is(actual, ErrUnreadable) || protocol.ClassifyRead(actual) != protocol.ReadUnknown {
-		t.Errorf("error = %v, expected an unknown result that concerns one object", actual)
+	for _, cause := range []error{syscall.EIO, syscall.EBADMSG, errCorruptMetadata, syscall.EACCES} {
+		actual := NewDirectory("/mirror").classifyReadError(fmt.Errorf("read: %w", cause))
+		if !errors.Is(actual, ErrUnreadable) || protocol.ClassifyRead(actual) != protocol.ReadUnknown {
+			t.Errorf("error = %v, expected an unknown result that concerns one object", actual)
+		}
 	}
 }
 

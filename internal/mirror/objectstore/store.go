@@ -11,9 +11,12 @@ import (
 // progressTimeout is how long a call may transfer nothing before it fails.
 const progressTimeout = 30 * time.Second
 
-// ErrUnreadable accompanies protocol.Unavailable if the store works, but cannot return one object or a part of it.
+// ErrUnreadable accompanies protocol.Unavailable or PermissionDenied if the store works, but cannot return one object, a part of it, or one directory.
 // That proves no damage: a network filesystem reports an outage as a disk reports a bad sector.
 var ErrUnreadable = errors.New("read error")
+
+// UnknownSize is the SizeBytes of an object whose metadata is unreadable.
+const UnknownSize = -1
 
 // Object is an entry of a listing.
 type Object struct {

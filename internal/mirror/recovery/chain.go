@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
-	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/mirror/logreader"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -86,10 +85,13 @@ func (i *Inspector) CheckEpochs(chainID uint32, history *cluster.History) error 
 	if err != nil {
 		return err
 	}
-	var evidence lineage.Evidence
+	evidence, err := i.loadEvidence(chainID)
+	if err != nil {
+		return err
+	}
 	for _, entry := range stored.entries {
-		if !history.Contains(entry.Log) {
-			evidence.AddProjection(entry.Log, stored.valid[entry.Log])
+		if projection := stored.valid[entry.Log]; projection != nil {
+			evidence.AddProjection(projection)
 		}
 	}
 	if err := evidence.CheckEpochs(chainID, history); err != nil {
@@ -98,7 +100,7 @@ func (i *Inspector) CheckEpochs(chainID uint32, history *cluster.History) error 
 	return nil
 }
 
-// InspectChain reads every chunk of history's sealed logs and of those in openEpochs, and trusts the records of the packs.
+// InspectChain reads every chunk of history's sealed logs and of those in openEpochs, and opens their packs.
 func (i *Inspector) InspectChain(chain *cluster.Chain, history *cluster.History, openEpochs []uint64) (ChainContent, error) {
 	cutLogs, err := i.listCutLogs(chain, history)
 	if err != nil {

@@ -48,7 +48,16 @@ func (i *Inspector) readProjections(chainID uint32, known *cluster.History) (*st
 }
 
 // readHistory returns the chain's projections through last, or through the end of the only branch with logs if last is zero.
-func (i *Inspector) readHistory(chainID uint32, last cluster.EpochID) (*cluster.History, error) {
+func (i *Inspector) readHistory(chain *cluster.Chain, last cluster.EpochID) (*cluster.History, error) {
+	chainID := chain.ID
+	// A log follows its projection, so an agent that still runs adds none between the listings whose projection is absent.
+	isInherited := map[cluster.EpochID]bool{}
+	if err := i.visitLogObjects(chainID, func(key layout.Key) {
+		wasInherited, exists := isInherited[key.Log]
+		isInherited[key.Log] = key.Ancestor != 0 && (wasInherited || !exists)
+	}); err != nil {
+		return nil, err
+	}
 	stored, err := i.readProjections(chainID, &cluster.History{})
 	if err != nil {
 		return nil, err
@@ -58,13 +67,14 @@ func (i *Inspector) readHistory(chainID uint32, last cluster.EpochID) (*cluster.
 		if required, err = i.listEpochsWithLogs(chainID, stored); err != nil {
 			return nil, err
 		}
+		required = append(required, stored.listMissingEpochs(chain, isInherited)...)
 		last = stored.selectLastEpoch(required)
 	}
 	var projections []*cluster.Projection
 	for id := last; id.Number > 0; id = stored.valid[id].Parent {
 		if stored.valid[id] == nil {
 			cause := cmp.Or[error](stored.failures[id], protocol.Errorf(protocol.DataLost, "the mirror lacks it"))
-			return nil, fmt.Errorf("epoch %v of chain %d: %w; restore that object from an earlier version of the bucket, or give up this and all later epochs with --last-epoch", id, chainID, cause)
+			return nil, fmt.Errorf("epoch %v of chain %d: %w; restore that object from an earlier version of the bucket, or give up this and all later epochs with --last-epoch, after which only `chainstore mirror read` returns their blobs", id, chainID, cause)
 		}
 		projections = append(projections, stored.valid[id])
 	}
@@ -100,6 +110,25 @@ func (i *Inspector) listEpochsWithLogs(chainID uint32, stored *storedProjections
 		}
 	}
 	return epochs, nil
+}
+
+// listMissingEpochs returns the logs that have no projection object. isInherited has every log, and is true if only ancestors have that.
+// A restore may have given such a log up, so it counts only if the gap of chain names its number, and no projection has that.
+func (s *storedProjections) listMissingEpochs(chain *cluster.Chain, isInherited map[cluster.EpochID]bool) (epochs []cluster.EpochID) {
+	hasNumber := map[uint64]bool{}
+	for _, entry := range s.entries {
+		hasNumber[entry.Log.Number] = true
+	}
+	for log := range isInherited {
+		isIncluded := !isInherited[log] || chain.Gap.FindLog(log.Number) != nil && !hasNumber[log.Number]
+		if isIncluded && s.valid[log] == nil && s.failures[log] == nil {
+			epochs = append(epochs, log)
+		}
+	}
+	slices.SortFunc(epochs, func(a, b cluster.EpochID) int {
+		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Checksum, b.Checksum))
+	})
+	return epochs
 }
 
 // selectLastEpoch returns the highest of required, or the last of the read-only epochs that follow it without a fork.

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // cutLog has bytes beyond its final seal, which a rolled-back chain has set.
@@ -18,9 +19,12 @@ type cutLog struct {
 	cause error
 }
 
+// logKinds have bytes of a log. A chunk is deleted only after its pack exists.
+var logKinds = []layout.Kind{layout.KindChunk, layout.KindPack, layout.KindSalvaged}
+
 // visitLogObjects visits the chunks, packs and salvaged ranges that the generation includes of a chain.
 func (i *Inspector) visitLogObjects(chainID uint32, visit func(layout.Key)) error {
-	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindPack, layout.KindSalvaged} {
+	for _, kind := range logKinds {
 		if err := i.repository.List(i.ctx, kind.ChainPrefix(chainID), func(entry repository.Entry) {
 			if entry.Range = i.repository.LimitRange(entry.Key); !entry.Range.IsEmpty() {
 				visit(entry.Key)
@@ -32,10 +36,30 @@ func (i *Inspector) visitLogObjects(chainID uint32, visit func(layout.Key)) erro
 	return nil
 }
 
-// listCutLogs ignores the other generations: an operator has accepted that loss by starting or selecting this one.
+// loadEvidence returns what the keys of a chain's logs show. The other generations count only up to
+// the start position: an operator has accepted the loss of the rest by starting this one.
+func (i *Inspector) loadEvidence(chainID uint32) (*lineage.Evidence, error) {
+	evidence, start := &lineage.Evidence{}, i.repository.FindStartPosition(chainID)
+	if start.Epoch.Number > 0 {
+		for _, kind := range logKinds {
+			entries, inaccessible, err := i.allLogs.ListAccessible(i.ctx, kind.LogPrefix(chainID, start.Epoch))
+			if err != nil {
+				return nil, err
+			}
+			if len(inaccessible) > 0 {
+				evidence.AddPosition(start)
+			}
+			for _, entry := range entries {
+				evidence.AddPosition(protocol.ChainPosition{Epoch: start.Epoch, Bytes: min(entry.Range.End, start.Bytes)})
+			}
+		}
+	}
+	return evidence, i.visitLogObjects(chainID, evidence.AddKey)
+}
+
 func (i *Inspector) listCutLogs(chain *cluster.Chain, history *cluster.History) (cutLogs []cutLog, err error) {
-	var evidence lineage.Evidence
-	if err := i.visitLogObjects(chain.ID, evidence.AddKey); err != nil {
+	evidence, err := i.loadEvidence(chain.ID)
+	if err != nil {
 		return nil, err
 	}
 	for epoch := uint64(1); epoch <= history.Length(); epoch++ {
@@ -64,19 +88,33 @@ func (i *Inspector) checkSeals(chain *cluster.Chain, history *cluster.History, i
 	return limits, err
 }
 
-// checkOtherGenerations adds a loss if an earlier generation continues history. A new
-// generation gets the epochs one by one, so it may lack some until it has a checkpoint.
-func (i *Inspector) checkOtherGenerations(chainID uint32, history *cluster.History) error {
-	generations, err := i.allLogs.ListOtherEpochs(i.ctx, chainID)
-	last := history.FindID(history.Length())
+// checkOtherGenerations adds a loss if an earlier generation continues history, or has the epoch of the start position that
+// history lacks. A new generation gets the epochs one by one, so it may lack some unless it hasCheckpoint.
+func (i *Inspector) checkOtherGenerations(chainID uint32, history *cluster.History, hasCheckpoint bool) error {
+	start, last := i.repository.FindStartPosition(chainID).Epoch, history.FindID(history.Length())
+	lacksStart := start.Number > 0 && !history.Contains(start)
+	if hasCheckpoint && !lacksStart {
+		return nil
+	}
+	generations, inaccessible, err := i.allLogs.ListOtherEpochs(i.ctx, chainID)
+	for _, generation := range inaccessible {
+		i.losses.add(fmt.Errorf("generation %d may have further epochs of chain %d: %w", generation.Number, chainID, generation.Cause))
+	}
 	for _, entries := range generations {
-		hasLast := last.Number == 0 || slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log == last })
-		if hasLast && slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log.Number > last.Number }) {
+		hasLast := last.Number == 0 || containsLog(entries, last)
+		if !hasCheckpoint && hasLast && slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log.Number > last.Number }) {
 			i.losses.add(fmt.Errorf("generation %d has the epochs of chain %d after %d, which the incomplete generation %d lacks. --generation %[1]d restores those",
 				entries[0].Ancestor, chainID, last.Number, i.repository.Root.Generation))
+		} else if lacksStart && containsLog(entries, start) {
+			i.losses.add(fmt.Errorf("generation %d has epoch %v of chain %d, which the cluster lost after the start of generation %d. --generation %[1]d restores that",
+				entries[0].Ancestor, start, chainID, i.repository.Root.Generation))
 		}
 	}
 	return err
+}
+
+func containsLog(entries []repository.Entry, log cluster.EpochID) bool {
+	return slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log == log })
 }
 
 // checkChainCount adds a loss if the generation has logs of a chain that m lacks. A log follows its map, so a later map was lost.

@@ -29,8 +29,10 @@ type Site struct {
 	Omissions []string
 	// HasRun is false if the generation is that of a restore whose servers have mirrored no epoch.
 	HasRun bool
-	// Authorities are the fingerprints of those that the old site has trusted. Agents of v0.6 record none.
-	Authorities []string
+	// Authorities are the fingerprints of those that any earlier site has trusted. Agents of v0.6
+	// record none, so HasLastAuthorities is false if the site that ran last had only those.
+	Authorities        []string
+	HasLastAuthorities bool
 
 	// limits end the cut logs at their final seals.
 	limits []layout.LogLimit
@@ -56,7 +58,7 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 		return nil, err
 	}
 	for _, chain := range stored.Chains {
-		history, err := i.readHistory(chain.ID, lastEpochs[chain.ID])
+		history, err := i.readHistory(&chain, lastEpochs[chain.ID])
 		if err != nil {
 			return nil, err
 		}
@@ -76,13 +78,13 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 	if site.Checkpoint, err = i.readCheckpoint(site.Histories); err != nil {
 		return nil, err
 	}
-	if site.Authorities, err = i.repository.ListAuthorities(i.ctx, !site.HasRun); err != nil {
+	if err := i.listAuthorities(site); err != nil {
 		return nil, err
 	}
 	for chainID, history := range site.Histories {
 		// A restore stores all epochs before its map.
-		if !isSelected && site.Checkpoint == nil && i.repository.FindParent() == 0 && lastEpochs[uint32(chainID)].Number == 0 {
-			err = cmp.Or(err, i.checkOtherGenerations(uint32(chainID), history))
+		if !isSelected && i.repository.FindParent() == 0 && lastEpochs[uint32(chainID)].Number == 0 {
+			err = cmp.Or(err, i.checkOtherGenerations(uint32(chainID), history, site.Checkpoint != nil))
 		}
 	}
 	if err := cmp.Or(err, i.checkChainCount(stored), i.reconcileChains(site, stored)); err != nil {
@@ -94,6 +96,18 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 		}
 	}
 	return site, i.losses.check()
+}
+
+func (i *Inspector) listAuthorities(site *Site) error {
+	entries, inaccessible, err := i.allLogs.ListAuthorities(i.ctx)
+	for _, entry := range entries {
+		site.Authorities = append(site.Authorities, entry.Name)
+		site.HasLastAuthorities = site.HasLastAuthorities || entry.Ancestor == 0 || !site.HasRun && i.repository.Includes(entry.Ancestor)
+	}
+	for _, generation := range inaccessible {
+		i.losses.add(fmt.Errorf("the deployment may trust an authority of generation %d: %w", generation.Number, generation.Cause))
+	}
+	return err
 }
 
 // readNewestFirst passes the objects of kind to read, the highest number first, until that accepts one.

@@ -42,7 +42,7 @@ var ErrWrongKey = protocol.Errorf(protocol.PermissionDenied, "wrong key: no key 
 type UnreadableError struct {
 	// Key includes the root.
 	Key string
-	// Cause is ErrWrongKey, or matches objectstore.ErrUnreadable.
+	// Cause is ErrWrongKey, or matches objectstore.ErrUnreadable or protocol.PermissionDenied.
 	Cause error
 }
 
@@ -56,6 +56,19 @@ func (e *UnreadableError) Unwrap() error { return e.Cause }
 func IsUnreadable(err error) bool {
 	_, isUnreadable := errors.AsType[*UnreadableError](err)
 	return isUnreadable
+}
+
+// CheckSizeIsKnown returns an UnreadableError if the listing lacks the size of entry.
+func (r *Repository) CheckSizeIsKnown(entry Entry) error {
+	if entry.SizeBytes != objectstore.UnknownSize {
+		return nil
+	}
+	return &UnreadableError{r.locate(entry.Key), fmt.Errorf("%w: %w", objectstore.ErrUnreadable, protocol.Errorf(protocol.Unavailable, "store %s cannot read its size", r.store))}
+}
+
+// isInaccessible reports whether err, which is that of a listing, may concern only that part of the store.
+func isInaccessible(err error) bool {
+	return errors.Is(err, objectstore.ErrUnreadable) || errors.Is(err, protocol.PermissionDenied)
 }
 
 // IsObjectFailure reports whether err concerns one object, which is missing, damaged or unreadable, and not the store.

@@ -93,7 +93,7 @@ func (f *fixture) checkBlobs(t *testing.T) {
 func TestEveryFormatVersionIsReadable(t *testing.T) {
 	entries, err := os.ReadDir("testdata")
 	testutil.RequireNoError(t, err)
-	for _, entry := range slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "fuzz" }) {
+	for _, entry := range slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !strings.HasPrefix(entry.Name(), "version-") }) {
 		t.Run(entry.Name(), func(t *testing.T) {
 			f, ctx := loadFixture(t, entry.Name()), t.Context()
 			f.checkBlobs(t)

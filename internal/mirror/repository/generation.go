@@ -133,13 +133,42 @@ func (r *Repository) CheckCurrent(ctx context.Context) error {
 	return err
 }
 
+// FindSuccessor returns a later generation than root that `mirror enable` has started and a cluster map has named, or 0.
+// It is also 0 unless store is the one that enableID names, or if keys do not open that generation.
+func FindSuccessor(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root, enableID uint64) (uint32, error) {
+	records, err := newRepository(store, keys, root).ListAll(ctx, layout.KindGeneration.Prefix())
+	if err != nil || !slices.ContainsFunc(records, func(record Entry) bool { return isRecordOf(record, enableID) }) {
+		return 0, err
+	}
+	roots, err := listLaterGenerations(ctx, store, root)
+	for _, laterRoot := range roots {
+		later, openErr := Open(ctx, store, keys, laterRoot)
+		if openErr != nil || later.FindParent() != 0 {
+			continue
+		}
+		// Only an agent whose map names the generation stores a map in it.
+		if maps, err := later.ListAll(ctx, layout.KindMap.Prefix()); err != nil || len(maps) > 0 {
+			return laterRoot.Generation, err
+		}
+	}
+	return 0, err
+}
+
+// FindStartPosition returns what a chain had committed when the generation was started beside an earlier one, or zero.
+func (r *Repository) FindStartPosition(chainID uint32) protocol.ChainPosition {
+	if int(chainID) >= len(r.generation.StartPositions) {
+		return protocol.ChainPosition{}
+	}
+	return r.generation.StartPositions[chainID]
+}
+
 // generationCopyCount records are written, because nothing can be read without one.
 const generationCopyCount = 2
 
 // Initialize starts the generation root, or changes the keys of its future objects. It shows that the store
 // takes writes, and that keys and escrow each decrypt them alone. enableID is random, and the first of
-// the consecutive attempts of the records.
-func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys, root layout.Root, enableID uint64) error {
+// the consecutive attempts of the records. startPositions, by chain, count only for a generation without records.
+func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys, root layout.Root, enableID uint64, startPositions ...protocol.ChainPosition) error {
 	if keys[0].String() == escrow[0].String() {
 		return protocol.Errorf(protocol.InvalidArgument, "the escrow key equals the agent's key, expected a second key")
 	}
@@ -161,6 +190,8 @@ func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys,
 		} else if protocol.ClassifyRead(err) != protocol.ReadInvalid {
 			return err
 		}
+	} else {
+		r.generation.StartPositions = startPositions
 	}
 	r.generation.Format, r.generation.Root = layout.FormatVersion, root
 	r.generation.AgentRecipient, r.generation.EscrowRecipient = keys[0].Recipient().String(), escrow[0].Recipient().String()

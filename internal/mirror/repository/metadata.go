@@ -56,17 +56,7 @@ func (r *Repository) ReadRevocationList(ctx context.Context, key layout.Key) (li
 	return list, err
 }
 
-// ListAuthorities returns the fingerprints of the authorities that the generation's agents have trusted, and those of its ancestors if includesAncestors.
-func (r *Repository) ListAuthorities(ctx context.Context, includesAncestors bool) (fingerprints []string, err error) {
-	generations := []uint32{r.Root.Generation}
-	if includesAncestors {
-		generations = append(generations, r.generation.Ancestors...)
-	}
-	for _, generation := range generations {
-		owner := newRepository(r.store, nil, layout.Root{ClusterID: r.Root.ClusterID, Generation: generation})
-		if err := owner.List(ctx, layout.KindAuthority.Prefix(), func(entry Entry) { fingerprints = append(fingerprints, entry.Name) }); err != nil {
-			return nil, err
-		}
-	}
-	return fingerprints, nil
+// ListAuthorities returns the records of the authorities that the agents of any generation in r have trusted.
+func (r *Repository) ListAuthorities(ctx context.Context) ([]Entry, []InaccessibleGeneration, error) {
+	return r.listAccessible(ctx, r.listAllGenerations(), layout.KindAuthority.Prefix())
 }

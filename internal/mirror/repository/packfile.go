@@ -25,6 +25,9 @@ type packFile struct {
 
 // OpenPack returns a reader of a stored pack. It is not safe for concurrent use.
 func (r *Repository) OpenPack(ctx context.Context, entry Entry) (reader pack.Reader, sizeBytes int64, err error) {
+	if err := r.CheckSizeIsKnown(entry); err != nil {
+		return pack.Reader{}, 0, err
+	}
 	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, requestBytes: readAheadBytes}
 	content, sizeBytes, err := age.DecryptReaderAt(source, entry.SizeBytes, r.identities...)
 	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content, sizeBytes}}

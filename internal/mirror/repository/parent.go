@@ -19,6 +19,10 @@ func (r *Repository) listGenerations(directory string) []uint32 {
 	if !layout.Kind(kind).IsInherited() {
 		return []uint32{0}
 	}
+	return r.listAllGenerations()
+}
+
+func (r *Repository) listAllGenerations() []uint32 {
 	return slices.Concat([]uint32{0}, r.generation.Ancestors, r.otherGenerations)
 }
 
@@ -72,23 +76,43 @@ func (r *Repository) Includes(generation uint32) bool {
 	return generation == 0 || generation == r.Root.Generation || slices.Contains(r.generation.Ancestors, generation)
 }
 
+// InaccessibleGeneration is one that the generation does not include, and of which a listing has failed. Its objects are unknown (R35).
+type InaccessibleGeneration struct {
+	Number uint32
+	// Cause is an UnreadableError.
+	Cause error
+}
+
+// ListAccessible is ListAll that goes on after the generations that it returns as inaccessible.
+func (r *Repository) ListAccessible(ctx context.Context, directory string) ([]Entry, []InaccessibleGeneration, error) {
+	return r.listAccessible(ctx, r.listGenerations(directory), directory)
+}
+
+func (r *Repository) listAccessible(ctx context.Context, generations []uint32, directory string) (entries []Entry, inaccessible []InaccessibleGeneration, err error) {
+	for _, generation := range generations {
+		err := r.listGeneration(ctx, generation, directory, func(entry Entry) { entries = append(entries, entry) })
+		if isInaccessible(err) && !r.Includes(generation) {
+			inaccessible = append(inaccessible, InaccessibleGeneration{generation, &UnreadableError{r.formatPrefix(generation) + directory, err}})
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	return entries, inaccessible, nil
+}
+
 // ListOtherEpochs returns, for each earlier generation that IncludeOtherGenerations has added, the keys of a chain's projections.
-func (r *Repository) ListOtherEpochs(ctx context.Context, chainID uint32) (epochs [][]Entry, err error) {
+func (r *Repository) ListOtherEpochs(ctx context.Context, chainID uint32) (epochs [][]Entry, inaccessible []InaccessibleGeneration, err error) {
 	for _, generation := range r.otherGenerations {
 		if generation > r.Root.Generation {
 			continue
 		}
-		other := newRepository(r.store, nil, layout.Root{ClusterID: r.Root.ClusterID, Generation: generation})
-		entries, err := other.ListAll(ctx, layout.KindProjection.ChainPrefix(chainID))
+		entries, failures, err := r.listAccessible(ctx, []uint32{generation}, layout.KindProjection.ChainPrefix(chainID))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		for index := range entries {
-			entries[index].Ancestor = generation
-		}
-		epochs = append(epochs, entries)
+		epochs, inaccessible = append(epochs, entries), append(inaccessible, failures...)
 	}
-	return epochs, nil
+	return epochs, inaccessible, nil
 }
 
 // DropExceededLimits removes the limits that a seal of history exceeds. They are those of an abandoned restore,
@@ -116,7 +140,7 @@ func (r *Repository) CreateChild(ctx context.Context, limits []layout.LogLimit, 
 	})
 	child := *r
 	child.Root.Generation = max(latest, r.Root.Generation) + 1
-	child.generation.Root, child.otherGenerations = child.Root, nil
+	child.generation.Root, child.generation.StartPositions, child.otherGenerations = child.Root, nil, nil
 	child.generation.Ancestors = slices.Concat([]uint32{r.Root.Generation}, r.generation.Ancestors)
 	child.generation.LogLimits = slices.Concat(kept, limits)
 	return &child, child.writeGenerationRecords(ctx, 1, enableID)

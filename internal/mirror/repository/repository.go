@@ -47,7 +47,7 @@ type Repository struct {
 // Entry is a listed object.
 type Entry struct {
 	layout.Key
-	// SizeBytes is the encrypted size.
+	// SizeBytes is the encrypted size, or objectstore.UnknownSize.
 	SizeBytes int64
 }
 
@@ -62,17 +62,21 @@ func (r *Repository) locate(key layout.Key) string {
 // List calls visit for each object below directory, which is a prefix from package layout. It skips foreign keys.
 func (r *Repository) List(ctx context.Context, directory string, visit func(Entry)) error {
 	for _, ancestor := range r.listGenerations(directory) {
-		prefix := r.formatPrefix(ancestor)
-		if err := r.store.List(ctx, prefix+directory, func(object objectstore.Object) {
-			if key, isValid := layout.ParseKey(strings.TrimPrefix(object.Key, prefix)); isValid {
-				key.Ancestor = ancestor
-				visit(Entry{key, object.SizeBytes})
-			}
-		}); err != nil {
+		if err := r.listGeneration(ctx, ancestor, directory, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Repository) listGeneration(ctx context.Context, ancestor uint32, directory string, visit func(Entry)) error {
+	prefix := r.formatPrefix(ancestor)
+	return r.store.List(ctx, prefix+directory, func(object objectstore.Object) {
+		if key, isValid := layout.ParseKey(strings.TrimPrefix(object.Key, prefix)); isValid {
+			key.Ancestor = ancestor
+			visit(Entry{key, object.SizeBytes})
+		}
+	})
 }
 
 // ListAll returns the objects that List visits.

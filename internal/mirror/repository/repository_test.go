@@ -308,3 +308,11 @@ func FuzzParseKeys(f *testing.F) {
 		}
 	})
 }
+
+func TestPackOfUnknownSizeIsUnreadable(t *testing.T) {
+	f := loadFixture(t, "version-1")
+	_, _, err := f.repository.OpenPack(t.Context(), repository.Entry{Key: f.listKeys(t, layout.KindPack)[0], SizeBytes: objectstore.UnknownSize})
+	if !repository.IsUnreadable(err) || protocol.ClassifyRead(err) != protocol.ReadUnknown {
+		t.Errorf("error = %v, expected an unknown result that concerns one object", err)
+	}
+}

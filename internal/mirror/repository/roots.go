@@ -53,13 +53,16 @@ func listRootsIn(ctx context.Context, store objectstore.Store, directory string)
 }
 
 // selectStarted returns those of roots that have a record or logs. A failed write of the first record leaves empty directories.
+// roots has the newest first. A superseded one that is inaccessible counts, and fails only the reads that need it.
 func selectStarted(ctx context.Context, store objectstore.Store, roots []layout.Root) (started []layout.Root, err error) {
 	for _, root := range roots {
 		isStarted := false
 		if err = store.List(ctx, root.Prefix()+layout.KindGeneration.Prefix(), func(objectstore.Object) { isStarted = true }); err == nil && !isStarted {
 			isStarted, err = HasLogData(ctx, store, root)
 		}
-		if err != nil {
+		if isInaccessible(err) && slices.ContainsFunc(started, func(later layout.Root) bool { return later.ClusterID == root.ClusterID }) {
+			isStarted = true
+		} else if err != nil {
 			return nil, err
 		}
 		if isStarted {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/agent"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/lineage"
 	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
@@ -41,11 +43,19 @@ func (s *Session) PrepareMirror(ctx context.Context, request MirrorRequest, isDr
 			return Change{}, err
 		}
 	}
+	// A new generation accepts only the losses that precede it.
+	var startPositions []protocol.ChainPosition
+	if stored > 0 && mirror.Generation > stored {
+		startPositions, err = agent.ConfirmStartPositions(ctx, agent.Config{Token: s.config.Token, Runtime: platform.System{}, Network: s.network}, m)
+		if err != nil {
+			return Change{}, fmt.Errorf("a new generation needs the position of every chain, so start or restore its servers first: %w", err)
+		}
+	}
 	change := Change{Plan: func(snapshot Snapshot) (*Plan, error) { return PlanEnableMirror(snapshot, mirror) }}
 	if _, err := s.Apply(ctx, Change{Plan: change.Plan, IsDryRun: true}); err != nil || isDryRun {
 		return change, err
 	}
-	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, mirror.EnableID)
+	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, mirror.EnableID, startPositions...)
 }
 
 // checkGenerationIsContained refuses to continue a generation that m does not name, unless m contains its map (R34).
@@ -95,8 +105,8 @@ func PlanEnableMirror(s Snapshot, mirror cluster.Mirror) (*Plan, error) {
 	plan := &Plan{Next: s.Map.Next()}
 	plan.Next.Mirror = &mirror
 	plan.addEffect("every chain is mirrored into generation %d, once 'chainstore mirror run' is running", mirror.Generation)
-	for _, agent := range mirror.Agents {
-		plan.addEffect("chains %v also need 'chainstore mirror run --name %s'", agent.Chains, agent.Name)
+	for _, named := range mirror.Agents {
+		plan.addEffect("chains %v also need 'chainstore mirror run --name %s'", named.Chains, named.Name)
 	}
 	plan.awaitMap()
 	return plan.finish(s.Map)

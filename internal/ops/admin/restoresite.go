@@ -79,14 +79,14 @@ func describeUsedRegistry(current *cluster.Map, err error) (*Plan, error) {
 }
 
 // checkAuthorityIsNew refuses an authority whose certificates the old servers may have. Only
-// if the mirror names none, as one of v0.6, the clocks decide: it must be newer than every epoch.
+// if the mirror names none of the last site, as one of v0.6, the clocks decide: it must be newer than every epoch.
 func checkAuthorityIsNew(target Site, site *recovery.Site) error {
 	const advice = "so an old server could join the new site: run `chainstore admin rotate-authority` with `start --keep-tokens`, `switch` and `finish`, and restart the registry with its new files"
 	if slices.ContainsFunc(target.Authorities, func(fingerprint string) bool { return slices.Contains(site.Authorities, fingerprint) }) {
-		return refusef("the deployment trusts an authority that the old site has trusted, %s", advice)
+		return refusef("the deployment trusts an authority that an old site has trusted, %s", advice)
 	}
 	for _, history := range site.Histories {
-		if latest := history.Latest(); len(site.Authorities) == 0 && !target.AuthorityTime.IsZero() && target.AuthorityTime.Before(latest.Time) {
+		if latest := history.Latest(); !site.HasLastAuthorities && !target.AuthorityTime.IsZero() && target.AuthorityTime.Before(latest.Time) {
 			return refusef("the deployment trusts an authority from %s, before epoch %d of chain %d, %s", target.AuthorityTime.UTC().Format(time.RFC3339), latest.Epoch, latest.Chain, advice)
 		}
 	}

@@ -30,8 +30,9 @@ const (
 )
 
 var (
-	errSilent  = errors.New("its agent does not poll this server")
-	errTimeout = errors.New("its agent has not answered in time; it finishes a long listing for the next request")
+	errSilent   = errors.New("its agent does not poll this server")
+	errTimeout  = errors.New("its agent has not answered in time; it finishes a long listing for the next request")
+	errOutdated = errors.New("its agent is of v0.6, and cannot prove that the store lacks the range: upgrade the agent")
 )
 
 // Relay is safe for concurrent use. It implements repair.SalvageSource and lookup.Mirror.
@@ -214,7 +215,17 @@ func (r *Relay) ListHoldings(log cluster.EpochID) rangeset.Set {
 
 // ReportHoldings implements repair.SalvageSource.
 func (r *Relay) ReportHoldings(log cluster.EpochID, suspected rangeset.Set) (protocol.MirrorHoldings, error) {
-	return decodeResult[protocol.MirrorHoldings](r.startTask(protocol.MirrorTask{Holdings: &protocol.MirrorHoldingsRequest{Log: log, Suspected: suspected}}).Wait(repairTimeout))
+	body, err := r.startTask(protocol.MirrorTask{Holdings: &protocol.MirrorHoldingsRequest{Log: log, Suspected: suspected}}).Wait(repairTimeout)
+	return decodeHoldings(body, err, suspected)
+}
+
+// decodeHoldings fails for a result that lacks all of suspected, unless its agent proves that (R35, R36).
+func decodeHoldings(body *buffer.Buffer, err error, suspected rangeset.Set) (protocol.MirrorHoldings, error) {
+	result, err := decodeResult[protocol.MirrorHoldingsResult](body, err)
+	if err == nil && !result.ProvesAbsence && len(suspected) > 0 && len(result.Held.Intersect(suspected)) == 0 {
+		return protocol.MirrorHoldings{}, errOutdated
+	}
+	return result.MirrorHoldings, err
 }
 
 // ListRecords implements repair.SalvageSource.
@@ -240,7 +251,8 @@ func (r *Relay) StartPackFetch(request protocol.PackFetchRequest) repair.Pending
 // SearchRanges implements lookup.Mirror.
 func (r *Relay) SearchRanges(log cluster.EpochID, ranges rangeset.Set) (protocol.MirrorHoldings, error) {
 	task := r.startTask(protocol.MirrorTask{Holdings: &protocol.MirrorHoldingsRequest{Log: log, Suspected: ranges}})
-	holdings, err := decodeResult[protocol.MirrorHoldings](task.waitForResult(readTimeout))
+	body, err := task.waitForResult(readTimeout)
+	holdings, err := decodeHoldings(body, err, ranges)
 	return protocol.MirrorHoldings{Held: holdings.Held.Intersect(ranges), Damaged: holdings.Damaged.Intersect(ranges)}, err
 }
 

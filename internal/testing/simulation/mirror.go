@@ -50,6 +50,8 @@ type mirrorState struct {
 	// agentKeys is the agents' key file. isOperatorBusy is true during one of mirrorEvents.
 	agentKeys      repository.Keys
 	isOperatorBusy bool
+	// enableCount numbers the hosts on which `mirror enable` has run.
+	enableCount int
 	// requestCount counts the requests to the store, the objects that it has listed, and the requests of agents to servers.
 	requestCount int
 

@@ -12,10 +12,12 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/agent"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 var mirrorEvents = []*fault{
@@ -66,14 +68,14 @@ func (s *simulation) rotateKey() {
 
 // initializeGeneration writes the records of `mirror enable`, and returns the map's next Mirror. It starts a
 // generation if startsGeneration, or if the store's latest is not the cluster's.
-func (s *simulation) initializeGeneration(startsGeneration bool) *cluster.Mirror {
+func (s *simulation) initializeGeneration(startsGeneration bool, startPositions ...protocol.ChainPosition) *cluster.Mirror {
 	ctx, store, mirror := context.Background(), s.mirror.store.withoutFaults(), *s.registry.clusterMap.Mirror
 	latest, err := repository.FindLatestGeneration(ctx, store, clusterID)
 	if mirror.EnableID = s.Random.Uint64(); startsGeneration || latest != mirror.Generation {
 		mirror.Generation = latest + 1
 	}
 	if err == nil {
-		err = repository.Initialize(ctx, store, s.mirror.agentKeys, loadMirrorKeys().escrow, layout.Root{ClusterID: clusterID, Generation: mirror.Generation}, mirror.EnableID)
+		err = repository.Initialize(ctx, store, s.mirror.agentKeys, loadMirrorKeys().escrow, layout.Root{ClusterID: clusterID, Generation: mirror.Generation}, mirror.EnableID, startPositions...)
 	}
 	if err != nil {
 		s.failf("enable the mirror: %w", err)
@@ -82,7 +84,16 @@ func (s *simulation) initializeGeneration(startsGeneration bool) *cluster.Mirror
 }
 
 func (s *simulation) enableMirror(startsGeneration bool) {
-	mirror := s.initializeGeneration(startsGeneration)
+	s.mirror.enableCount++
+	config := agent.Config{Runtime: s.control, Network: s.network.AddHost(fmt.Sprint("enable-", s.mirror.enableCount)).Attach(s.control)}
+	// If a chain confirms none, the generation starts without positions, as with a command of v0.6.
+	startPositions, err := agent.ConfirmStartPositions(context.Background(), config, s.registry.clusterMap)
+	if err != nil {
+		startPositions = nil
+	} else {
+		s.counters["mirror: start positions confirmed"]++
+	}
+	mirror := s.initializeGeneration(startsGeneration, startPositions...)
 	s.changeMap(func(next *cluster.Map) { next.Mirror = mirror }, func(current *cluster.Map) bool { return current.Mirror.EnableID == mirror.EnableID })
 }
 

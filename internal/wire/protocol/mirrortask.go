@@ -25,7 +25,7 @@ type MirrorPollRequest struct {
 // MirrorTask is a request of a server to an agent. It has one of the pointers, whose comment names the result.
 type MirrorTask struct {
 	ID uint64 `json:"id"`
-	// Holdings returns MirrorHoldings.
+	// Holdings returns MirrorHoldingsResult.
 	Holdings *MirrorHoldingsRequest `json:"holdings,omitempty"`
 	// PackList returns PackListResponse.
 	PackList *PackListRequest `json:"pack_list,omitempty"`
@@ -49,6 +49,13 @@ type MirrorHoldings struct {
 	// Held has whole batches without known damage. Damaged has the other batches of which an object has a part.
 	Held    rangeset.Set `json:"held,omitempty"`
 	Damaged rangeset.Set `json:"damaged,omitempty"`
+}
+
+// MirrorHoldingsResult answers a MirrorHoldingsRequest.
+type MirrorHoldingsResult struct {
+	MirrorHoldings
+	// ProvesAbsence is false for an agent of v0.6, which reads only its own generation, and takes a read error for damage.
+	ProvesAbsence bool `json:"proves_absence,omitempty"`
 }
 
 // MirrorResultHeader precedes the result of a MirrorTask: its length (4 bytes), and then JSON.

@@ -1,0 +1,8 @@
+# A new generation accepted a rollback that followed it
+
+- **Found by:** a model, acting as a tester.
+- **How it showed:** A chain was rolled back after `enable --new-generation`, before the new upload had the end of its log. Every command exited with 0, and a confirmed blob read `unwritten`.
+- **Cause:** The agent and the restores took all that only an earlier generation had for an accepted loss.
+- **Fix:** `enable` records each chain's confirmed position in the generation's record, which counts as evidence. See [the options](../mirror-rules.md#what-a-new-generation-accepts).
+- **Test:** `TestR34RollbackAfterTheStartOfAGenerationIsNotAccepted`.
+- **Cost:** `--new-generation` fails while a chain confirms no position. What is appended during that command, after its position, is not protected until the new generation has it.
