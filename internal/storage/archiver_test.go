@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
@@ -127,6 +128,41 @@ func TestPackIsReadBackAgainBeforeALaterInstallation(t *testing.T) {
 		m.clearFault()
 		m.sealLog()
 		waitForBackgroundTasks()
+		m.checkArchived()
+	})
+}
+
+func TestInstallationKeepsAPackThatARebuildIndexedLikeASegment(t *testing.T) {
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.expected = newModel(1)
+		m.log = m.expected.addLog(3, 0)
+		m.writeUnarchived()
+		var isCatalogWritable atomic.Bool
+		var readErrorCount atomic.Int32
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			isCatalogWrite := operation == memoryfilesystem.OperationWrite && strings.Contains(path, "catalog-")
+			isPackRead := operation == memoryfilesystem.OperationRead && strings.HasSuffix(path, ".pack")
+			if isCatalogWrite && !isCatalogWritable.Load() || isPackRead && isCatalogWritable.Load() && readErrorCount.Add(1) <= disk.AttemptCount {
+				return syscall.EIO
+			}
+			return nil
+		})
+		m.sealLog()
+		waitForBackgroundTasks()
+		expected := m.findFiles(`\.pack$`)
+		if len(expected) != 1 || m.Health().IsCatalogReady {
+			t.Fatalf("packs = %q, health = %+v; expected one uninstalled pack and no catalog", expected, m.Health())
+		}
+
+		// The rebuild finds only the pack, and cannot read its summary.
+		for _, path := range m.findFiles(`disk0/logs/`) {
+			m.disks.Delete(path)
+		}
+		isCatalogWritable.Store(true)
+		time.Sleep(2 * time.Minute)
+		if actual := m.findFiles(`/logs/`); !slices.Equal(actual, expected) {
+			t.Fatalf("files = %q, expected %q", actual, expected)
+		}
 		m.checkArchived()
 	})
 }

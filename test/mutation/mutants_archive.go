@@ -20,6 +20,9 @@ var _ = registerMutants([]mutant{
 		{"storage/reclaim/remove.go", "g.Start >= replaced.Start && ", ""},
 		{"storage/reclaim/remove.go", "end <= replaced.End {", "true {"},
 	}},
+	{"R17", "An installation deletes its own pack", testID{"internal/storage", "TestInstallationKeepsAPackThatARebuildIndexedLikeASegment"}, []edit{
+		{"storage/reclaim/remove.go", "if old.Segment != installed {", "if true {"},
+	}},
 	{"R17", "Reclamation trusts a pack that it has not read", testID{"internal/storage", "TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation"}, []edit{
 		{"storage/reclaim/unused.go", "if damaged, err := c.Extents.VerifyPack(view, packfile.SelectWholeFile); err != nil || len(damaged) > 0 {", "if _ = packfile.SelectWholeFile; false {"},
 	}},

@@ -30,12 +30,16 @@ func (c *Reclaimer) removeOrRecycle(replaced segment.Slice, recycle func(segment
 	return isRemoved
 }
 
-// RetireSegments recycles or deletes the files on d of replaced, and their indexes. Their ranges are durably in a verified pack that is locked.
-func (c *Reclaimer) RetireSegments(d *disk.Disk, replaced []segment.Slice) {
+// RetireSegments recycles or deletes the files on d of replaced, and their indexes. Their ranges are durably in installed,
+// a verified pack that is locked. That file stays: a catalog rebuild may have indexed it like a segment before its installation.
+func (c *Reclaimer) RetireSegments(d *disk.Disk, replaced []segment.Slice, installed segment.Segment) {
 	recycler := c.Writer.NewRecycler()
 	for _, old := range replaced {
-		if old.Segment.Disk == d {
-			c.Extents.RemoveIndex(old)
+		if old.Segment.Disk != d {
+			continue
+		}
+		c.Extents.RemoveIndex(old)
+		if old.Segment != installed {
 			c.removeOrRecycle(old, recycler.Rename)
 		}
 	}

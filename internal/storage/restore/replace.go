@@ -127,7 +127,7 @@ func (s *Service) InstallPack(file segment.Segment) error {
 	for _, old := range removed {
 		if d := old.Segment.Disk; !slices.Contains(disks, d) {
 			disks = append(disks, d)
-			s.config.Reclaimer.RetireSegments(d, removed)
+			s.config.Reclaimer.RetireSegments(d, removed, file)
 		}
 	}
 	s.config.Extents.Unlock(added)
