@@ -300,3 +300,9 @@ These follow [the design](client-budget.md).
 
 The simulation's check of `copies` now counts an intact, synced index file that has a redirect or a reservation, as R4 does ([the bug](bugs/seed-5206832-redirect-without-metadata.md)).
 A missing, corrupt or other index file still fails, and so does a catalog row alone. A record with a payload needs that payload, as before.
+
+## An alarm without a waiver, and a cache directory for each cluster
+
+- `TestRangeIsDeclaredLostAndWaived` required `healthy` between the declaration and the waiver, which was the [bug](bugs/operate-chain-that-refuses-new-names-is-healthy.md). It passed while the alarm lagged, and then failed in CI.
+  It now requires three complete servers with exactly that alarm, and `healthy` after the waiver.
+- `check_interrupted_download` required an empty cache directory. It now allows the cluster's subdirectory, and still no file.

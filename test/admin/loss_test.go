@@ -110,12 +110,17 @@ func TestRangeIsDeclaredLostAndWaived(t *testing.T) {
 	}
 
 	expectText(t, c.Run("admin", "declare-lost", "range", "0"), "has 0 copies")
-	c.WaitUntilHealthy()
+	for _, name := range firstServers {
+		c.WaitForStatus(name, "complete, with only the alarm for the waiver", func(s protocol.ServerStatus) bool {
+			return s.IsServing && s.MissingBytes != nil && *s.MissingBytes == 0 && len(s.Alarms) == 1 && strings.Contains(s.Alarms[0], "--waive-proof")
+		})
+	}
 	if err := statAbsentObject(t, c, "destroyed"); err == nil || errors.Is(err, client.ErrNotFound) {
 		t.Errorf("error before the waiver = %v, expected no definite answer", err)
 	}
 	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as absent")
 	waitForProofOfAbsence(t, c, "destroyed")
+	c.WaitUntilHealthy()
 	_, err = c.Client.PutObject(t.Context(), "destroyed", strings.NewReader("second content"))
 	testutil.RequireNoError(t, err)
 	_, err = c.Client.ReadReceipt(t.Context(), survivor)

@@ -281,7 +281,7 @@ def check_interrupted_download(protocol: str) -> None:
         cached = fsspec.filesystem(protocol, fs=uncached, cache_storage=cache_directory)
         server.body = b"0123"
         expect_error(aiohttp.ClientError, cached.open, "digits")
-        assert os.listdir(cache_directory) == []
+        assert [path for path in Path(cache_directory).rglob("*") if not path.is_dir()] == []
         server.body = b"01234567"
         with cached.open("digits") as file:
             assert file.read() == b"01234567"
