@@ -301,6 +301,15 @@ func testLostList(s *shell) {
 	s.newMarkerSync("run", "lost").requireSuccess()
 	checkEqual(s, "list", s.run("get", "lost/.sync-run", "-"), list)
 	s.run("compare", "run", "lost")
+
+	// So does a put of its bytes.
+	s.writeFiles(map[string]string{"other/done": "", "other/only-in-the-other-list": "1"})
+	s.newMarkerSync("other", "lost-other").requireSuccess()
+	s.writeFiles(map[string]string{"list": s.run("get", "lost-other/.sync-run", "-")})
+	testutil.InvertStoredBytes(s, directories, []byte("  only-in-the-other-list\n"), 1)
+	s.newMarkerSync("other", "lost-other", "--state-dir", "empty-state").requireExit("data lost")
+	s.run("put", "list", "lost-other/.sync-run")
+	s.newMarkerSync("other", "lost-other", "--state-dir", "empty-state").requireSuccess()
 }
 
 func testUnstorableFileIsNotListed(s *shell) {

@@ -224,6 +224,17 @@ func testDeletedStoredRun(s *shell) {
 	service.waitForLog("choose another NAME")
 	service.kill()
 	checkEqual(s, "lines about the deleted run", strings.Count(service.readLog(), `run "run"`), 2)
+
+	// Nor is a directory that was moved into a run, whose files keep their change times.
+	s.writeFiles(map[string]string{"stage/table": "unstored"})
+	s.writeFiles(map[string]string{"root/exchanged/scratch/a": "1", "root/exchanged/scratch/b": "2", "root/exchanged/done": ""})
+	testutil.RequireNoError(s, os.RemoveAll(s.resolvePath("root/reused")))
+	s.newRunsSync("exchanged").requireSuccess()
+	service = s.startRunsService("exchanged")
+	service.waitForLog(`equal: run "exchanged"`)
+	s.renameFile("root/exchanged/scratch", "scratch")
+	s.renameFile("stage", "root/exchanged/results")
+	service.waitForLog("choose another NAME")
 }
 
 func testMappedWriteInStoredRun(s *shell) {

@@ -68,6 +68,8 @@ type treeScan struct {
 	fileCount  int
 	// rootInfo is nil if the directory has vanished.
 	rootInfo fs.FileInfo
+	// directories has each selected directory by path. The rename of one changes no time of its files.
+	directories map[string]fs.FileInfo
 	// lastChangeUnixNanos is the latest change time of a file, or the maximum if one is unreadable.
 	lastChangeUnixNanos int64
 }
@@ -82,7 +84,14 @@ func scanTree(ctx context.Context, config SyncConfig) (scan treeScan, err error)
 			}
 			files.add(entry)
 		}
-		for entry := range s.walk(".", nil, nil) {
+		scan.directories = map[string]fs.FileInfo{}
+		recordDirectory := func(directory string) {
+			// On Windows the first os.SameFile reads the file's ID by its path.
+			if info, err := os.Lstat(s.tree.LocalPath(directory)); err == nil && os.SameFile(info, info) {
+				scan.directories[directory] = info
+			}
+		}
+		for entry := range s.walk(".", recordDirectory, nil) {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
@@ -104,6 +113,11 @@ func scanTree(ctx context.Context, config SyncConfig) (scan treeScan, err error)
 
 // hasOnlyLostFiles reports whether the tree of a stored run differs from the previous one as it does during its deletion.
 func (run *trackedRun) hasOnlyLostFiles(scan treeScan) bool {
+	for directory, info := range scan.directories {
+		if !os.SameFile(info, run.scan.directories[directory]) {
+			return false
+		}
+	}
 	isSameDirectory := scan.rootInfo == nil || os.SameFile(scan.rootInfo, run.scan.rootInfo)
 	return run.isStored && isSameDirectory && scan.digest != run.files && scan.fileCount < run.scan.fileCount && scan.lastChangeUnixNanos <= run.scan.lastChangeUnixNanos
 }
