@@ -58,7 +58,7 @@ var openBugs = []bug{
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
-	{id: "backlog-1", unreproduced: "`taskset -c 0-7 chainstore scenario duplicates backlog` shows it"},
+	{id: "backlog-1", unreproduced: "`taskset -c 0-3 chainstore scenario duplicates backlog` shows it"},
 	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true},
 
 	// Clients and tools
@@ -96,6 +96,10 @@ var openBugs = []bug{
 	{id: "reply-3", unreproduced: "no script is written yet"},
 	{id: "interface-3", unreproduced: "no script is written yet"},
 	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
+	{id: "lookup-1", script: "fixoverload_slow_lookup_abandons_every_dial", isSlow: true},
+	{id: "frame-1", unreproduced: "about 2 of 250 seeds of TestStreamsWaitForNoPausedServer show it, and each change of the code selects others"},
+	{id: "seed-5306143", unreproduced: "only that seed has shown it, and a schedule changes with the code"},
+	{id: "generation-1", unreproduced: "it was found by reading, and no script is written yet"},
 	{id: "found-35", unreproduced: "no script is written yet"},
 	{id: "pack-1", unreproduced: "no script is written yet"},
 }
