@@ -66,7 +66,7 @@ func TestAdviceNamesTheSafeActionAndTheHost(t *testing.T) {
 			c.Alarms = []string{"b: disk is missing"}
 			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", Path: "/srv/1", State: protocol.DiskMissing}}
 		},
-		"Mount /srv/1 on host h2, and restart b. That is enough": func(c *client.ChainStatus, reports map[string]*report) {
+		"Mount /srv/1 on host h2, and restart b. That is enough, and loses nothing. But if /srv/1 is already mounted, it has I/O errors, which the log of b names": func(c *client.ChainStatus, reports map[string]*report) {
 			c.ProvisionalSeals = []client.ProvisionalSeal{{PendingMembers: []string{"b"}, Commands: []string{"chainstore admin declare-lost"}}}
 			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", Path: "/srv/1", State: protocol.DiskFailed}}
 		},

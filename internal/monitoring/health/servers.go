@@ -199,7 +199,7 @@ func (c *Chain) listDiskAdvice() (advice []string) {
 
 // formatSealAdvice returns the action that makes seal final without a loss.
 func (c *Chain) formatSealAdvice(seal client.ProvisionalSeal) string {
-	var stopped, actions []string
+	var stopped, actions, exceptions []string
 	for _, server := range c.Servers {
 		switch paths, unformatted := server.listUnusableDisks(); {
 		case !slices.Contains(seal.PendingMembers, server.Name):
@@ -207,11 +207,16 @@ func (c *Chain) formatSealAdvice(seal client.ProvisionalSeal) string {
 			stopped = append(stopped, server.formatLocation())
 		case len(paths) > 0:
 			actions = append(actions, fmt.Sprintf("Mount %s on host %s, and restart %s.", joinNames(paths), server.Host, server.Name)+server.formatUnformattedAdvice(unformatted))
+			for _, disk := range server.Report.Disks {
+				// The state does not tell an unmounted disk from an unreadable one.
+				exceptions = append(exceptions, describeIf(disk.State == protocol.DiskFailed,
+					" But if %s is already mounted, it has I/O errors, which the log of %s names. Fix their cause, and the server reads it again by itself.", disk.Path, server.Name)...)
+			}
 		}
 	}
 	if len(stopped)+len(actions) == 0 {
 		stopped = seal.PendingMembers
 	}
 	actions = append(describeIf(len(stopped) > 0, "Start %s, with all disks.", strings.Join(stopped, " and ")), actions...)
-	return strings.Join(actions, " ") + " That is enough, and loses nothing."
+	return strings.Join(actions, " ") + " That is enough, and loses nothing." + strings.Join(exceptions, "")
 }
