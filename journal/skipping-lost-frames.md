@@ -35,14 +35,16 @@ Only part 1 names the predecessor, and states the receipts of its last window. T
 | Only prove the gaps of held writers in the same scans | It orders the first case, if all parts are found in one scan. The stranded frames stay. It is also done, since it saves four scans for each run |
 | After a waiver, pass every gap that lasts four scans | It would omit a part in flight, which is then acknowledged |
 | Pass the gaps that precede the waiver | A killed writer's spool may still fill those, and damage to a spool has no waiver |
-| **Treat each part before the orphan's earliest as one of its predecessor** | Chosen. The true predecessor had all receipts before the orphan sent anything. The orphan waits until those parts are returned or omitted |
+| Treat each part before the orphan's earliest as one of its predecessor | Built in 99094fe6, and undone. It returned the stranded frames, but [omitted parts in flight of an unrelated writer](bugs/fixlate-orphan-omits-frames-of-unrelated-writer.md) |
+| The same, only after a waiver | A paused writer or a killed one's spool can still fill such a gap |
+| **The orphan waits for the proofs of earlier gaps, and passes none without a stated receipt** | Chosen. The stranded frames stay, and are named. A refusal is better than a false omission |
 
 Orphans start one at a time, the earliest first, and only when no other writer has a frame. Limits:
 
 - The order between an orphan and its predecessor rests on the heads' clocks, if both have gaps. A backlog's runs are only a round trip apart, so a writer that has started earlier gets 1 s of tolerance. Two runs can still be reversed by a larger offset, or by one above the time between their first stored parts.
-- An earlier gap of an unrelated writer is passed too, and named. If that writer fills it later, this reader keeps it omitted.
+- A gap in the predecessor's last window withholds its later frames. A fix needs the predecessor in more parts than the first, in an encoding that v0.6 accepts.
 - Nothing shows lost parts at the very end of the predecessor, so the orphan's warning says that there may be some. If a backup restores them, a reader that has passed the orphan returns them late.
-- If the predecessor ends inside a frame, a position lacks that omission, and a resumed read after a waiver fails with `data lost` after all frames.
+- If the predecessor ends inside a frame, a read after a waiver fails with `data lost` after all frames.
 
 ## Positions
 

@@ -43,7 +43,9 @@ A backup reads the marks and the segments at different moments, so the marks [na
 | The ctime of the lock file as an identity | Written first. A recursive `chown` at each start, as of a container's volume, would make every spool a copy |
 | **The inode and creation time of the marks as an identity** | Chosen. If the marks state another, the spool has the whole frames of its segments, as in v0.6 |
 
-The first start rewrites the identity, so only that one takes a truncation for the copy's end. A copy over the existing file keeps the identity, and still reports a loss. So does a segment that the writer deleted between two copied ones.
+A copy of a spool in use is only shorter than its marks. So those [still hold](bugs/fixlate-damaged-spool-copy-repeats-frame.md) if the newest segment has an invalid header, or if every marked frame is stored.
+The first start rewrites the identity, so only that one takes a truncation for the copy's end. A segment that the writer deleted between two copied ones still reports a loss.
+So does [a copy over the existing file](bugs/fixlate-spool-restored-in-place-reports-false-loss.md), which keeps the identity.
 
 ## A full disk
 

@@ -306,3 +306,10 @@ A missing, corrupt or other index file still fails, and so does a catalog row al
 - `TestRangeIsDeclaredLostAndWaived` required `healthy` between the declaration and the waiver, which was the [bug](bugs/operate-chain-that-refuses-new-names-is-healthy.md). It passed while the alarm lagged, and then failed in CI.
   It now requires three complete servers with exactly that alarm, and `healthy` after the waiver.
 - `check_interrupted_download` required an empty cache directory. It now allows the cluster's subdirectory, and still no file.
+
+## A writer without its first part passes no gap
+
+These follow [the bug](bugs/fixlate-orphan-omits-frames-of-unrelated-writer.md).
+
+- `TestRunsOfASpoolReturnEveryIntactFrameInOrder` required the frames after a gap for which no stored part states a receipt. It now requires that exactly those are withheld, with the same seeds.
+- `TestOrphanPassesNoGapOfALaterPart` is now `TestOrphanPassesNoGapOfAnotherWriter`, and also has an earlier gap. The mutant that removed the assumed receipts now adds them.

@@ -3,6 +3,6 @@
 - **Found by:** a model acting as a tester of the fixes to streams.
 - **How it showed:** One of two chains was restored. `cat --allow-incomplete` returned 5 of 12 readable frames and exited with 14. A follower passed the other 7 without naming them.
 - **Cause:** The parts of a run's last window state no receipt for each other. Only the next run's part 1 does, and that was lost too.
-- **Fix:** A writer without part 1 [stands for that statement](../skipping-lost-frames.md#a-writer-whose-first-part-is-lost). A gap that stays after a waiver is named by the error of `cat`, and by one warning of a follower.
-- **Test:** `TestRunsOfASpoolReturnEveryIntactFrameInOrder`, `TestFollowerNamesAGapThatAWaivedLossMayHaveHad`.
-- **Cost:** Such a reader also passes the earlier gaps of unrelated writers, and names them.
+- **Fix:** Partial: the frames are still withheld. A writer without part 1 stood for that statement, which [omitted frames of other writers](fixlate-orphan-omits-frames-of-unrelated-writer.md) and was undone. A gap that stays after a waiver is named by the error of `cat`, and by one warning of a follower.
+- **Test:** `TestFollowerNamesAGapThatAWaivedLossMayHaveHad`.
+- **Cost:** None.

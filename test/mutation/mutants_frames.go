@@ -118,8 +118,8 @@ var _ = registerMutants([]mutant{
 	{"R30", "A writer without its first part waits for no earlier one", testID{"internal/client/assembly", "TestRunsOfASpoolReturnEveryIntactFrameInOrder"}, []edit{
 		{"client/assembly/omission.go", " || w.isOrphan()", ""},
 	}},
-	{"R30", "A lost first part strands the last window of its predecessor", testID{"internal/client/assembly", "TestRunsOfASpoolReturnEveryIntactFrameInOrder"}, []edit{
-		{"client/assembly/orphan.go", "w.receiptCount = max(w.receiptCount, last)", ""},
+	{"R30", "A lost first part passes the gap of another writer", testID{"internal/client/assembly", "TestOrphanPassesNoGapOfAnotherWriter"}, []edit{
+		{"client/assembly/orphan.go", "if part.UnixNanos < unixNanos {", "if part.UnixNanos < unixNanos {\nw.receiptCount = max(w.receiptCount, part.Request.Sequence)"},
 	}},
 	{"R30", "A split frame is begun before its loss is known", testID{"client", "TestAllowIncompleteOmitsASplitFrameThatIsNotHeld"}, []edit{
 		{"../client/catoutput.go", "range group.Parts[1:] {", "range group.Parts[:0] {"},

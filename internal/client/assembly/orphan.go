@@ -1,7 +1,8 @@
 package assembly
 
 // This file orders the orphans: the writers whose part 1 is lost, which alone names the predecessor. All parts of that had
-// receipts before the orphan sent any, so each part with an earlier time is treated as one of it. See journal/skipping-lost-frames.md.
+// receipts before the orphan sent any, so the orphan waits for the proofs of earlier gaps. A gap without a stated receipt
+// is never passed, since it may be a part in flight of an unrelated writer. See journal/skipping-lost-frames.md.
 
 import (
 	"math"
@@ -44,7 +45,8 @@ func (a *Assembler) releaseOrphan() (isReleased bool) {
 			earliest, startUnixNanos = w, unixNanos
 		}
 	}
-	if earliest == nil || startUnixNanos < math.MaxInt64 && a.assumeReceiptsBefore(startUnixNanos) && slices.ContainsFunc(a.ordered, a.needsProof) {
+	mayPrecede := func(w *writer) bool { return w.mayPrecede(startUnixNanos) }
+	if earliest == nil || startUnixNanos < math.MaxInt64 && slices.ContainsFunc(a.ordered, mayPrecede) && slices.ContainsFunc(a.ordered, a.needsProof) {
 		a.isOrphanCheckDue = false
 		return false
 	}
@@ -53,29 +55,15 @@ func (a *Assembler) releaseOrphan() (isReleased bool) {
 	return true
 }
 
-// assumeReceiptsBefore states what a lost part 1 may have stated: a receipt for each waiting part before unixNanos, and
-// for the rest of its frame. A writer that has started earlier gets maxClockOffset more. It reports whether there is such a part.
-func (a *Assembler) assumeReceiptsBefore(unixNanos int64) (hasEarlierPart bool) {
-	for _, w := range a.ordered {
-		if w.next == 1 && w.findLastPartBefore(unixNanos) == 0 {
-			continue
-		}
-		last := w.findLastPartBefore(unixNanos + int64(maxClockOffset))
-		hasEarlierPart = hasEarlierPart || last > 0
-		for w.waiting[last] != nil && w.waiting[last].layout.Continues {
-			last++
-		}
-		w.receiptCount = max(w.receiptCount, last)
+// mayPrecede reports whether w has a waiting part before unixNanos. A writer that has started earlier gets maxClockOffset more.
+func (w *writer) mayPrecede(unixNanos int64) bool {
+	if w.next > 1 {
+		unixNanos += int64(maxClockOffset)
 	}
-	return hasEarlierPart
-}
-
-// findLastPartBefore returns the highest sequence of a waiting part before unixNanos, or zero.
-func (w *writer) findLastPartBefore(unixNanos int64) (last uint64) {
-	for sequence, part := range w.waiting {
+	for _, part := range w.waiting {
 		if part.UnixNanos < unixNanos {
-			last = max(last, sequence)
+			return true
 		}
 	}
-	return last
+	return false
 }

@@ -10,10 +10,13 @@ import (
 )
 
 // drawSpoolRuns returns the parts of six runs of one spool, of which the first five lose about a third, and the first parts of the intact frames.
+// Those exclude the frames after a lost part for which no stored part states a receipt.
 // The clock of each part but the first stored one of its run may be ahead by more than all runs take.
 func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record.RequestID) {
 	var predecessor record.RequestID
 	var unixNanos int64
+	var lost []record.RequestID
+	receiptCounts := map[record.Digest]uint64{}
 	for _, writer := range []byte("abcdef") {
 		sequence, windowParts, earlierCount := uint64(1), 1+random.Uint64N(8), len(stored)
 		for range 1 + random.IntN(5) {
@@ -30,9 +33,13 @@ func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record
 					part.UnixNanos += random.Int64N(2) * int64(maxClockOffset/2)
 				}
 				isLost := writer != 'f' && random.IntN(3) == 0
-				if isIntact = isIntact && !isLost; !isLost {
-					stored = append(stored, part)
+				if isIntact = isIntact && !isLost; isLost {
+					lost = append(lost, part.Request)
+					continue
 				}
+				stored = append(stored, part)
+				receiptCounts[part.Request.Writer] = layout.ReceiptCount
+				receiptCounts[layout.Predecessor.Writer] = layout.Predecessor.Sequence
 			}
 			if isIntact {
 				intact = append(intact, record.RequestID{Writer: record.Digest{writer}, Sequence: first})
@@ -40,7 +47,11 @@ func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record
 		}
 		predecessor = record.RequestID{Writer: record.Digest{writer}, Sequence: sequence - 1}
 	}
-	return stored, intact
+	return stored, slices.DeleteFunc(intact, func(first record.RequestID) bool {
+		return slices.ContainsFunc(lost, func(gap record.RequestID) bool {
+			return gap.Writer == first.Writer && gap.Sequence < first.Sequence && gap.Sequence > receiptCounts[gap.Writer]
+		})
+	})
 }
 
 // TestRunsOfASpoolReturnEveryIntactFrameInOrder stops each reader at a random group, and resumes it.
@@ -84,23 +95,25 @@ func TestRunsOfASpoolReturnEveryIntactFrameInOrder(t *testing.T) {
 	}
 }
 
-func TestOrphanPassesNoGapOfALaterPart(t *testing.T) {
-	a := NewAssembler(Progress{})
-	a.SkipsLostParts = true
-	for index, text := range []string{"a2r1", "b1", "b3r1"} {
-		part := parsePart(text)
-		part.UnixNanos = int64(index) * int64(maxClockOffset)
-		if err := a.Add(part); err != nil {
-			t.Fatal(err)
+func TestOrphanPassesNoGapOfAnotherWriter(t *testing.T) {
+	for _, texts := range [][]string{{"a2r1", "b1", "b3r1"}, {"b1", "b3r1", "a2r1"}} {
+		a := NewAssembler(Progress{})
+		a.SkipsLostParts = true
+		for index, text := range texts {
+			part := parsePart(text)
+			part.UnixNanos = int64(index) * int64(maxClockOffset)
+			if err := a.Add(part); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	for range 3 * lossScanCount {
-		for group, _ := a.TakeGroup(); group != nil; group, _ = a.TakeGroup() {
-			continue
+		for range 3 * lossScanCount {
+			for group, _ := a.TakeGroup(); group != nil; group, _ = a.TakeGroup() {
+				continue
+			}
+			_, _ = a.EndScan()
 		}
-		_, _ = a.EndScan()
-	}
-	if actual := a.WaitingCount(); actual != 1 || a.writers[record.Digest{'b'}].next != 2 {
-		t.Errorf("%d parts wait, expected the one after the part in flight", actual)
+		if actual := a.WaitingCount(); actual != 1 || a.writers[record.Digest{'b'}].next != 2 {
+			t.Errorf("%v: %d parts wait, expected the one after the part in flight", texts, actual)
+		}
 	}
 }

@@ -159,16 +159,19 @@ func (r *segmentReader) readSegmentHeader(config *Config, hasMarks bool, endFram
 
 // removeTornEnd truncates the newest segment to its whole frames, advances s.end to them, and syncs them, which a
 // killed writer may not have done. Only a frame beyond the marks can be torn. Without marks, any frame that has
-// its full length may have been sent, so it stays even if its payload is invalid. A copy ends with its last whole frame.
+// its full length may have been sent, so it stays even if its payload is invalid. A copy may have later marks than
+// segments, so it ends with its last whole frame, unless it has an invalid header or every marked frame is stored.
 func (s *Spool) removeTornEnd(r *segmentReader, hasMarks bool) error {
 	syncedEnd := s.marks.end.NextFrame
-	ignoresMarkedEnd := s.isCopy && r.start.Next.Sequence > 0
+	ignoresMarkedEnd := s.isCopy && r.start.Next.Sequence > 0 && s.storedCount < syncedEnd
 	if ignoresMarkedEnd || r.start.Next.Sequence > 0 && r.start.NextFrame >= syncedEnd {
 		s.end = r.start
 	}
 	syncedBytes, keptBytes := r.offset, r.offset
+	hasInvalidHeader := false
 	for {
 		entry, isFound, err := r.findEntry()
+		hasInvalidHeader = hasInvalidHeader || r.offset < r.sizeBytes && (!isFound || entry.Request != r.position.Next)
 		isFound = isFound && entry.payloadOffset+int64(entry.Length) <= r.sizeBytes
 		if isFound && hasMarks && entry.Frame >= syncedEnd {
 			isFound, err = r.checkUnsyncedPart(&entry, syncedEnd)
@@ -186,6 +189,9 @@ func (s *Spool) removeTornEnd(r *segmentReader, hasMarks bool) error {
 		if !entry.Continues && (entry.Frame >= syncedEnd || ignoresMarkedEnd) {
 			s.end, keptBytes = r.position, r.offset
 		}
+	}
+	if ignoresMarkedEnd && hasInvalidHeader && s.end.NextFrame < syncedEnd {
+		s.end = s.marks.end
 	}
 	// After a failed sync, the page cache has bytes that no later sync would write.
 	for offset := syncedBytes; offset < keptBytes; offset += searchBytes {

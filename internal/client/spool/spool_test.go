@@ -189,6 +189,28 @@ func TestCopyWithLaterMarksEndsWithItsLastWholeFrame(t *testing.T) {
 	}
 }
 
+func TestCopyWithDamageKeepsTheMarkedEnd(t *testing.T) {
+	for _, isTruncated := range []bool{false, true} {
+		disk, s := writeLargeFrames(t)
+		newest := disk.ListFiles("/spool")[2]
+		content := disk.Content(newest)
+		expectedEnd := s.End()
+		if isTruncated {
+			s.RecordStored(3)
+			content = content[:len(content)-1]
+		} else {
+			content[bytes.LastIndex(content, []byte("CSP2"))+6] ^= 1
+		}
+		requireSuccess(t, s.Close(), filesystem.WriteFileAtomically(disk, newest, content))
+		s, err := spool.Open(newConfig(spooltest.Directory{FileSystem: disk, Path: "/spool", Identity: 1}, 2))
+		requireSuccess(t, err)
+		parts, damage, err := readParts(s)
+		if err != nil || s.End().NextFrame != 3 || s.End().Predecessor.Sequence != expectedEnd.Next.Sequence-1 || len(parts) != 2 || !slices.Equal(damage, []spool.DamageError{{2, 3}}) {
+			t.Errorf("is_truncated=%t: end = %+v with %d parts, %v, %v; expected frame 3 and damage to frame 2", isTruncated, s.End(), len(parts), damage, err)
+		}
+	}
+}
+
 // writeLargeFrames returns a disk whose spool has one segment for each of three frames.
 func writeLargeFrames(t *testing.T) (*memoryfilesystem.FileSystem, *spool.Spool) {
 	disk := memoryfilesystem.New()

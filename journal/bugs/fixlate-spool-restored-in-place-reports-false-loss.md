@@ -1,0 +1,7 @@
+# A spool that is restored over its own files reports a false loss
+
+- **Found by:** a model acting as a tester of the fixes to streams.
+- **How it showed:** A backup of a running writer's spool was restored with `cp -a backup/. spool/`. `stream` and every later plain `cat` failed with `data lost`. v0.6 does not have this bug.
+- **Cause:** `cp` keeps the inode and creation time of the marks, so the shorter segment counts as truncated.
+- **Fix:** None. A ctime after the mtime would show the restore, but also follows a `chown`. A real truncation would then make `next frame` go back, which is worse. A restore into an empty directory works.
+- **Test:** The tester's script, which fails.
