@@ -81,8 +81,6 @@ type fileWriter struct {
 	nextIndex int
 	// unmountCount is that of the disk before the file was created.
 	unmountCount uint64
-	// hasFile is true if a file was created since unmountCount changed.
-	hasFile bool
 }
 
 // writeMark returns once offset is durable.
