@@ -4,7 +4,7 @@
 Expected: it names the next frame as of its copy, as with v0.6. The bug: stream fails with data lost, and so does every later cat.
 --control deletes the spool before the restore. Exits with 1 while the bug exists, 0 without it, and 2 if the setup failed.
 """
-import json, pathlib, subprocess, sys, time, traceback
+import json, subprocess, sys, time, traceback
 
 import harness
 

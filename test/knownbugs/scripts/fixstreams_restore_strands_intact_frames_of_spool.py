@@ -5,7 +5,7 @@ Expected: `cat --allow-incomplete` returns every acknowledged frame whose receip
 The bug: it omits some of them without naming them, and exits with 14 at every attempt. A follower omits them and continues.
 --control lets the mirror copy every frame.
 """
-import json, struct, subprocess, time
+import json, struct, subprocess
 
 import harness, offsite_harness
 
