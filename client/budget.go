@@ -134,11 +134,7 @@ func (p *connectionPool) trackDial(call pooledCall) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.chargedDials = slices.DeleteFunc(p.chargedDials, func(earlier pooledCall) bool {
-		isOverdue := call.sendTime.Sub(earlier.sendTime).Abs() >= minDialTime
-		if isOverdue && earlier.conn.userCount <= 1 {
-			earlier.AbandonDial()
-		}
-		return isOverdue
+		return earlier.conn.userCount > 1 || !earlier.AbandonDial(minDialTime)
 	})
 	p.chargedDials = append(p.chargedDials, call)
 }

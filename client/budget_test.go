@@ -154,6 +154,25 @@ func TestClientFindsTheMapThatReplacesEveryServerOfItsChain(t *testing.T) {
 	})
 }
 
+func TestNewClientThatReachesOnlyItsEndpointsChainFindsIt(t *testing.T) {
+	const chainCount, maxLatency = 20, 5 * time.Second
+	runMockWithLoad(t, chainCount, func(m *mockCluster, _ *Client) {
+		expected := m.rankChains()[chainCount-1]
+		for id, chain := range m.chains {
+			for _, s := range chain.servers {
+				if id != expected {
+					m.network.Block(m.clientHost, s.host)
+				}
+			}
+		}
+		c, err := New(platform.Inject(Config{Endpoints: []string{m.chains[expected].servers[0].server.Address}}, m.process, m.sockets))
+		m.requireSuccess(err)
+		if _, latency := m.appendText(c, "camera", "frame"); latency > maxLatency {
+			t.Errorf("latency = %v, expected at most %v", latency, maxLatency)
+		}
+	})
+}
+
 func TestLateReceiptsStopProbesAndDials(t *testing.T) {
 	const appendCount = 10
 	runMockWithLoad(t, 20, func(m *mockCluster, c *Client) {

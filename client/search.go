@@ -112,6 +112,12 @@ func (r *router) findAlternative(request searchRequest, now time.Time) (index in
 			if !slices.Contains(s.skipped, s.chain) {
 				s.skipped = append(s.skipped, s.chain)
 			}
+			if s.chain.load.probes[roleHead].pending.Call != nil {
+				if known := r.findKnownChain(request, now); known != nil {
+					s.chain, s.hasProbe = known, false
+					continue
+				}
+			}
 		}
 		s.chain, s.hasProbe = r.topology.findChain(request.ranking[s.visitCount%len(request.ranking)]), false
 		// The first pass omits the chains that are known to be impaired.
@@ -121,6 +127,18 @@ func (r *router) findAlternative(request searchRequest, now time.Time) (index in
 		s.visitCount++
 	}
 	return -1, now.Add(moveInterval)
+}
+
+// findKnownChain returns the first chain that has reported its epoch to this client and that the search has not
+// examined, or nil. After a silent chain that is the likeliest to be reachable, as that of the client's endpoint is.
+func (r *router) findKnownChain(request searchRequest, now time.Time) *chainView {
+	for index, id := range request.ranking {
+		chain := r.topology.findChain(id)
+		if hasWritableEpoch(chain) && !isAvoided(chain, now) && !request.isExcluded(index) && !slices.Contains(r.search.skipped, chain) {
+			return chain
+		}
+	}
+	return nil
 }
 
 func isReadOnly(chain *chainView) bool {

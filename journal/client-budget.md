@@ -89,6 +89,32 @@ The window itself was rejected. With it, an append that meets two impaired chain
 
 The wrong guesses were TCP's backoff, which reached only two steps, and the budget itself. The smaller growth had come with the late moves, to keep more of a backlog movable. Why it lengthens the tail was not traced.
 
+## On separate machines
+
+One machine cannot say whether P5 holds at the peak, since its clients and servers share their cores and one address. That question needed the full size: 20 chains on 60 machines, the registry on 3, and 40 load machines, with TLS.
+All but the registry's had 4 cores, and their traffic passed a tunnel. The load was 150,000 appends/s of 4 KiB in an open loop, with Zipf prefixes. The runs followed each other on one cluster, and each ended 17 to 22 s after its fault.
+
+These are runs of 38b2160c, which also has the servers' new admission. **No append failed**, and no sampled receipt read back wrong. A load machine has cleared once its last append from before the fault's end has returned; the resolution is 1 s.
+The rows of 0e7f4830 are from other machines.
+
+| Fault | Clients | Failed at 0e7f4830 | Cleared there: half; 90%; last, s | Cleared now, s | Steal of the last machine | Dials per client |
+| --- | --- | --- | --- | --- | --- | --- |
+| Clients cut off for 10 s | 9,000 | 8,625 | 14; 17; 43 | 6; 9; 10 | 44% | 10 |
+| | | | | 7; 8; 8 | 3% | 10 |
+| | | | | 6; 6; 8 | 32% | 10 |
+| | 20,000 | 124,025 | 37; 54; 60 | 11; 12; 13 | 31% | 10 |
+| | | | | 9; 10; 11 | 37% | 10 |
+| | | | | 11; 11; **22** | 54% | 10 |
+| All servers pause for 2 s | 20,000 | 0 | 4; 5; 9 | 3; 3; 3 | 38% | 3 |
+| All servers lose power for 5 s | 9,000 | 0 | 7; 11; 15 | 5; 5; 5 | 37% | 67 |
+| | 20,000 | Not run | | 6; 6; 7 | 22% | 67 |
+
+**One of 240 load machines missed the 15 s after a cut.** Its host took 54% of its time, but nothing measured whether it was too slow for its own backlog. The median load machine lost 4 to 12%.
+In the second cut with 20,000 clients, the median load machine was 22 to 34% busy during the cut, against 74% before the change. The backlog then drained at up to 416,000 appends/s.
+
+Refused dials are still frequent: up to 375,000 a second from 20,000 clients after the power loss, when the budget's burst is spent at an eighth of a token each. They cost the servers nothing.
+Not run: the mixed profile, keyed appends, `put`, a pause with 9,000 clients, and 1,000 servers.
+
 ## Mistakes
 
 - Two chains that answered probes and refused writes passed an append back and forth without a pause. It now returns to a chain 250 ms after it left at the earliest.
@@ -96,6 +122,7 @@ The wrong guesses were TCP's backoff, which reached only two steps, and the budg
 - A starved searcher woke after its evidence had expired, and each reconnection started its delay anew, so it never moved. The evidence now lasts longer under lag, and the delay counts from the start of the search.
 - The map's refresh was background work, so the polls of a chain whose servers were all destroyed kept it waiting, and a client with an old map timed out after a restore. The restore seeds and a tester, a model, found that.
   After a failure, one dial in 6 s now needs no admission, and goes to a server of another chain. A poller starts anew when the map replaces its servers.
+- A dial was abandoned while it still waited for a slow name server, so none survived. Its time now starts with the address. The same tester found that, and that a new client ignored its endpoint's chain while it searched unreachable ones. After a silent chain, the search now tries those whose epoch it knows.
 - Calls that waited for the breaker took a slot of the window first. Each then woke the next for ever. The breaker now comes first.
 
 ## Not built

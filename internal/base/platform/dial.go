@@ -41,6 +41,8 @@ func findSocket(conn Conn) *tcpConn {
 
 // DialHooks lets the caller of DialWithRetries follow and limit it. Each field may be nil.
 type DialHooks struct {
+	// OnResolve is called once the host's addresses are known.
+	OnResolve func()
 	// AdmitRetry decides whether a further attempt starts.
 	AdmitRetry func() bool
 	// OnAccept is called once the server's kernel has accepted the connection, before any TLS handshake.
@@ -58,6 +60,9 @@ func DialWithRetries(ctx context.Context, network Network, address string, timeo
 		return system.connect(ctx, d, address)
 	case TLS:
 		return system.connect(ctx, d, address)
+	}
+	if hooks.OnResolve != nil {
+		hooks.OnResolve()
 	}
 	conn, err := network.Dial(address, timeout)
 	if err == nil && hooks.OnAccept != nil {
@@ -100,6 +105,9 @@ func (d dialer) dial(ctx context.Context, address string) dialResult {
 	}
 	if err != nil {
 		return dialResult{err: &net.OpError{Op: "dial", Net: "tcp", Err: err}}
+	}
+	if d.hooks.OnResolve != nil {
+		d.hooks.OnResolve()
 	}
 	if d.totalTimeout <= d.timeout {
 		return d.dialAddresses(ctx, addresses, port, d.timeout)

@@ -39,7 +39,7 @@ type Client struct {
 	network platform.Network
 	address string
 	token   string
-	// DialHooks applies to every dial. Set it before the first call.
+	// DialHooks applies to every dial, except for its OnResolve. Set it before the first call.
 	DialHooks platform.DialHooks
 	// roundTrip is the time.Duration of the last SetRoundTrip.
 	roundTrip atomic.Int64
@@ -56,6 +56,8 @@ type session struct {
 	calls  map[uint64]*Call
 	// isAccepted is true once only the TLS handshake remains of the dial. It needs no lock.
 	isAccepted atomic.Bool
+	// resolveTime is nil until the dial knows the host's addresses. It needs no lock.
+	resolveTime atomic.Pointer[time.Time]
 	// connectCall, unless nil, has no request and ends with the dial.
 	connectCall *Call
 	// helloCalls have no request either, and end when the hello is answered and isNegotiated is set.
@@ -389,6 +391,7 @@ func (c *Client) Disconnect() {
 
 func (c *Client) runSession(ctx context.Context, s *session) error {
 	hooks := c.DialHooks
+	hooks.OnResolve = func() { s.resolveTime.Store(new(c.runtime.Now())) }
 	hooks.OnAccept = func() {
 		s.isAccepted.Store(true)
 		if c.DialHooks.OnAccept != nil {

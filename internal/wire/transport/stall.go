@@ -35,11 +35,17 @@ func (call *Call) IsAcknowledged() bool {
 // Disconnect fails every call on the connection of call with ErrTimeout.
 func (call *Call) Disconnect() { call.client.endSession(call.session, ErrTimeout) }
 
-// AbandonDial is Disconnect if the server's host has not answered the dial for call.
-func (call *Call) AbandonDial() {
-	if call.IsConnecting() && !call.session.isAccepted.Load() {
-		call.Disconnect()
+// AbandonDial is Disconnect if the server's host has not answered the dial for call within timeout, which
+// excludes the lookup of its name. It reports whether that dial is still within timeout.
+func (call *Call) AbandonDial(timeout time.Duration) (isPending bool) {
+	if !call.IsConnecting() || call.session.isAccepted.Load() {
+		return false
 	}
+	if start := call.session.resolveTime.Load(); start == nil || call.client.runtime.Now().Sub(*start).Abs() < timeout {
+		return true
+	}
+	call.Disconnect()
+	return false
 }
 
 // HasSession reports whether a call would start without a further dial.

@@ -24,7 +24,7 @@ func TestKernelOfAServerThatReadsNothingAcknowledges(t *testing.T) {
 		}
 		return nil
 	}))
-	if call.AbandonDial(); call.Wait(t.Context(), time.Millisecond) {
+	if call.AbandonDial(0); call.Wait(t.Context(), time.Millisecond) {
 		t.Error("AbandonDial has ended a call on an open connection, expected no effect")
 	}
 }
