@@ -164,9 +164,9 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	}
 	if c.isInFlight() {
 		c.call.Cancel()
-		timer := f.router.getTimer(roleHead)
-		delay := f.scaleHedgeDelay(timer.HedgeDelay() + estimateResendTime(c.sizeBytes, c.progress.transferTime))
-		hedgeTime := laterTime(suspected.since, c.call.sendTime).Add(delay)
+		timer, start := f.router.getTimer(roleHead), laterTime(suspected.since, c.call.sendTime)
+		delay := timer.SelectHedgeDelay(start.Sub(c.call.sendTime))
+		hedgeTime := start.Add(f.scaleHedgeDelay(delay + estimateResendTime(c.sizeBytes, c.progress.transferTime)))
 		if !suspected.isSilent && now.Before(hedgeTime) {
 			return hedgeTime
 		}

@@ -25,6 +25,8 @@ const (
 	faultMultiple    = 16
 	// baseHedgeDelay outlasts most slow syncs.
 	baseHedgeDelay = 60 * time.Millisecond
+	// hedgeAge leaves a frame of a stream time for two appends within a second.
+	hedgeAge = 250 * time.Millisecond
 )
 
 // EstimateTransferTime returns the time that sizeBytes take at 50 MB/s.
@@ -65,6 +67,15 @@ func (t *ProbeTimer) SilenceTimeout() time.Duration {
 // HedgeDelay returns how long a head reports a stall before an append that it cannot
 // hand back is sent to a second chain.
 func (t *ProbeTimer) HedgeDelay() time.Duration { return baseHedgeDelay + 2*t.ProbeDelay() }
+
+// SelectHedgeDelay is HedgeDelay for an attempt that had waited for age when the stall was reported. Unless the
+// usual latency shows an overload, the hedge follows by hedgeAge, or else by baseHedgeDelay after the report.
+func (t *ProbeTimer) SelectHedgeDelay(age time.Duration) time.Duration {
+	if t.meanLatency > hedgeAge {
+		return t.HedgeDelay()
+	}
+	return min(t.HedgeDelay(), max(hedgeAge-age, baseHedgeDelay))
+}
 
 func (t *ProbeTimer) computeTotal() time.Duration { return t.ProbeDelay() + t.SilenceTimeout() }
 

@@ -49,3 +49,17 @@ func TestFirstResponseReplacesASlowDiscovery(t *testing.T) {
 		t.Errorf("probe delay = %v, expected %v", actual, expected)
 	}
 }
+
+func TestHedgeDelayCountsTheWaitBeforeTheReport(t *testing.T) {
+	for _, testCase := range []struct{ latency, age, expected time.Duration }{
+		{time.Millisecond, 0, baseHedgeDelay + 2*minProbeDelay},
+		{100 * time.Millisecond, 100 * time.Millisecond, hedgeAge - 100*time.Millisecond},
+		{100 * time.Millisecond, time.Second, baseHedgeDelay},
+		{time.Second, time.Second, baseHedgeDelay + 4*time.Second},
+	} {
+		timer := ProbeTimer{meanLatency: testCase.latency}
+		if actual := timer.SelectHedgeDelay(testCase.age); actual != testCase.expected {
+			t.Errorf("%+v: delay = %v", testCase, actual)
+		}
+	}
+}
