@@ -85,7 +85,7 @@ The window itself was rejected. With it, an append that meets two impaired chain
 | 2f5e6884 | 3.3, 4.6 |
 | The budget, with a window that at most doubles per round trip | 8.3, 6.6, 6.4, 6.9, 8.5 |
 | That without the rule for late receipts; without a token for congestion; without a limit on standbys' dials; with standbys for any backlog | 6.0; 7.3; 7.0; 13.2 |
-| **A window that at most quadruples, as in 2f5e6884** | 4.6, 3.0, 4.0 |
+| **A window that at most quadruples, as in 2f5e6884** | 4.6, 3.0, 4.0, 4.5 |
 
 The wrong guesses were TCP's backoff, which reached only two steps, and the budget itself. The smaller growth had come with the late moves, to keep more of a backlog movable. Why it lengthens the tail was not traced.
 
@@ -122,8 +122,16 @@ Not run: the mixed profile, keyed appends, `put`, a pause with 9,000 clients, an
 - A starved searcher woke after its evidence had expired, and each reconnection started its delay anew, so it never moved. The evidence now lasts longer under lag, and the delay counts from the start of the search.
 - The map's refresh was background work, so the polls of a chain whose servers were all destroyed kept it waiting, and a client with an old map timed out after a restore. The restore seeds and a tester, a model, found that.
   After a failure, one dial in 6 s now needs no admission, and goes to a server of another chain. A poller starts anew when the map replaces its servers.
-- A dial was abandoned while it still waited for a slow name server, so none survived. Its time now starts with the address. The same tester found that, and that a new client ignored its endpoint's chain while it searched unreachable ones. After a silent chain, the search now tries those whose epoch it knows.
+- A dial was abandoned while it still waited for a slow name server, so none survived. Its time now starts with the address, which did not end [that case](#open). The same tester found it, and that a new client ignored its endpoint's chain while it searched unreachable ones. After a silent chain, the search now tries those whose epoch it knows.
 - Calls that waited for the breaker took a slot of the window first. Each then woke the next for ever. The breaker now comes first.
+- Without the late moves, a stream on chains with a latency of 0.1 s waited 1.003 s for a paused member in one seed of CI. A stalled append is now hedged at an age of 250 ms, unless the usual latency is above that.
+  Two of 250 seeds still exceed the second, with 1.06 and 1.09 s. Before the budget one did, with 1.10 s.
+
+## Open
+
+- **A new client whose lookups take 5 s needs 20 to 26 s behind a paused head**, against 16 s before. Its first latency estimate includes a lookup, so a suspicion takes 6 s. Each timeout of the handshake ends that suspicion, and the other chain's answer expires meanwhile. A dial's timeout should itself count as silence.
+- **K20** had no failed append, but one took 17.4 s, in one run. Its backlog grew to the end.
+- Ordinary appends were timed only on a noisy machine: 4 chains, TLS, 1,024 clients, four alternating runs. 0e7f4830 had 127,000 to 173,000 a second, and 38b2160c 81,000 to 165,000. The rate followed the host's steal. With the least, they had 161,000 and 173,000 against 165,000.
 
 ## Not built
 
