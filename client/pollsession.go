@@ -66,7 +66,9 @@ func (p *probe) getCall() pooledCall { return pooledCall{p.call, p.conn, p.sendT
 // isExpired reports whether the request in flight of p has had probeTimeout on an open connection.
 func (s *pollSession) isExpired(p *probe, now time.Time) bool {
 	age := now.Sub(p.sendTime).Abs()
-	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && s.topology.pool.budget.isLinkProven(now) && p.getCall().isLost(probeTimeout)
+	// A client without a map has no other connection that could prove its link.
+	mayReconnect := s.chain == nil || s.topology.pool.budget.isLinkProven(now)
+	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && mayReconnect && p.getCall().isLost(probeTimeout)
 }
 
 // isConnecting reports whether p has waited for its connection for less than probeTimeout.

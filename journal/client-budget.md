@@ -123,6 +123,7 @@ Not run: the mixed profile, keyed appends, `put`, a pause with 9,000 clients, an
 - The map's refresh was background work, so the polls of a chain whose servers were all destroyed kept it waiting, and a client with an old map timed out after a restore. The restore seeds and a tester, a model, found that.
   After a failure, one dial in 6 s now needs no admission, and goes to a server of another chain. A poller starts anew when the map replaces its servers.
 - A dial was abandoned while it still waited for a slow name server, so none survived. Its time now starts with the address, which did not end [that case](#open). The same tester found it, and that a new client ignored its endpoint's chain while it searched unreachable ones. After a silent chain, the search now tries those whose epoch it knows.
+- A client without a map kept its lost connections to the only endpoints for 23 s, since no server had answered. Seed 11 of `TestSeedsWithReplacedDisks` broke P5 by that. The map's poller now replaces them after 3 s, as before.
 - Calls that waited for the breaker took a slot of the window first. Each then woke the next for ever. The breaker now comes first.
 - Without the late moves, a stream on chains with a latency of 0.1 s waited 1.003 s for a paused member in one seed of CI. A stalled append is now hedged at an age of 250 ms, unless the usual latency is above that.
   Two of 250 seeds still exceed the second, with 1.06 and 1.09 s. Before the budget one did, with 1.10 s.
