@@ -39,3 +39,14 @@ on a quiet 32-core VM. The later fixes of retained names and of the mirror's wai
 | 8 MiB, the same | 783; 854; 827 | 721; 890; 832 |
 | Reads of 4 KiB, the same, per s | 108,040; 118,309; 122,167 | 108,052; 124,049; 127,027 |
 | Mixed, TLS, 9,000 connections, appends/s | 7,081; 7,311; 7,681 | 53,749; 57,408; 58,357 |
+
+## The fixes after v0.6
+
+`benchmarks/main-figures.sh` on an idle VM with 32 cores and tmpfs, 0e7f4830 and af173315 alternately, after one untimed run of each. The rates rose with each run of `9000-tls`, whichever commit it was, so the second of a pair has an advantage.
+
+| Case, appends/s | 0e7f4830 | af173315 |
+| --- | --- | --- |
+| `4k-tls` | 136,244; 143,702; 142,649 | 142,228; 145,185; 142,115 |
+| `9000-tls` | 63,762; 80,968; 88,873 | 72,846; 84,853; 92,379 |
+
+Neither shows a cost or a gain. Streams, reads of ranges, hard disks, `put` and the mirror were not timed in this way. Each bug's file has its own costs.
