@@ -227,7 +227,7 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, attempt *lateAt
 	quietStart := laterTime(laterTime(waitStart, lastSign), state.answerTime)
 	interval := max(attempt.probeDelay, quietStart.Sub(waitStart)/2)
 	if state.address == address && state.answerTime.After(state.receiptTime) && serverRole == roleHead {
-		interval = max(interval, state.computeBackoff())
+		interval = max(interval, r.timers[roleHead].LimitIfUrgent(state.computeBackoff()))
 	}
 	quietTime := now.Sub(quietStart).Abs()
 	if serverRole == roleHead {

@@ -94,14 +94,14 @@ func (s *probeState) measureDelay() time.Duration {
 
 // computeMoveTime returns when the last answer shows that this chain does better than one that has
 // been suspected since suspicionStart. The suspicion must outlast its round trip and its queue.
-func (s *probeState) computeMoveTime(suspicionStart time.Time, usualDelay time.Duration) time.Time {
+func (s *probeState) computeMoveTime(suspicionStart time.Time, timer *placement.ProbeTimer) time.Time {
 	roundTrip := s.answerTime.Sub(s.sendTime)
 	var queueDelay time.Duration
 	if s.load != nil {
 		queueDelay = s.load.QueueDelay
 	}
-	slowAnswerDelay := min(slowAnswerMultiple*max(roundTrip+queueDelay-usualDelay, 0), maxSlowAnswerDelay)
-	return laterTime(s.answerTime.Add(roundTrip), suspicionStart.Add(queueDelay+slowAnswerDelay))
+	slowAnswerDelay := min(slowAnswerMultiple*max(roundTrip+queueDelay-timer.ProbeDelay(), 0), maxSlowAnswerDelay)
+	return laterTime(s.answerTime.Add(roundTrip), suspicionStart.Add(queueDelay+timer.LimitIfUrgent(slowAnswerDelay)))
 }
 
 func (s *probeState) addWatcher(watcher platform.Signal) {
@@ -121,6 +121,9 @@ func (r *router) probeHead(chain *chainView, claim *budgetClaim, now time.Time) 
 	expense := placement.Dial
 	if pool.hasSession(address) {
 		expense = placement.Trial
+		if claim != nil && r.timers[roleHead].IsUrgent() {
+			expense = placement.Probe
+		}
 	}
 	if retryTime = pool.budget.withdraw(expense, claim, now); retryTime.IsZero() {
 		r.probeServer(chain, roleHead, address)
@@ -214,7 +217,7 @@ func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 	state := &chain.load.probes[roleHead]
 	r.search.recordProbe(chain)
 	// A head of the first release does not say whether its chain commits.
-	mayBeStalled := !state.hasFailed && (state.load == nil || state.load.IsStalled)
+	mayBeStalled := !state.hasFailed && (state.load == nil || state.load.IsStalled || r.timers[roleHead].IsOverdue(state.load.QueueDelay))
 	if !mayBeStalled {
 		state.stallTime = time.Time{}
 	} else if state.stallTime.IsZero() {

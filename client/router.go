@@ -242,7 +242,10 @@ func (r *router) measureOverloadDelay(now time.Time) time.Duration {
 // measureDialDelay returns how much longer a dial must wait, because an overload of the servers or of this
 // process explains the delay that calls for it. That ends maxDelay after since. The caller holds mutex.
 func (r *router) measureDialDelay(since time.Time, maxDelay time.Duration, now time.Time) time.Duration {
-	delay := max(r.measureOverloadDelay(now), r.topology.pool.budget.measureLagDelay(now))
+	delay := r.measureOverloadDelay(now)
+	if !r.timers[roleHead].IsUrgent() {
+		delay = max(delay, r.topology.pool.budget.measureLagDelay(now))
+	}
 	return min(delay, maxDelay-now.Sub(since).Abs())
 }
 
@@ -282,6 +285,12 @@ func (r *router) recordDiscovery(latency time.Duration) {
 	for index := range r.timers {
 		r.timers[index].ObserveDiscovery(latency)
 	}
+}
+
+func (r *router) recordStream() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.timers[roleHead].HasStream = true
 }
 
 func (r *router) getTimer(serverRole role) placement.ProbeTimer {

@@ -126,6 +126,10 @@ func (r *router) findAlternative(request searchRequest, now time.Time) (index in
 		}
 		s.visitCount++
 	}
+	if r.timers[roleHead].IsUrgent() {
+		// A chain that the append has left may be about to become a candidate again.
+		return -1, now.Add(recheckInterval)
+	}
 	return -1, now.Add(moveInterval)
 }
 
@@ -166,6 +170,9 @@ func (r *router) findExpiryTime(chain *chainView, suspected suspicion, now time.
 	lifetime := alternativeLifetime
 	if state.load != nil && state.load.IsStalled {
 		// Most stalls are one slow sync.
+		if r.timers[roleHead].IsUrgent() && now.Sub(suspected.since) < lifetime {
+			return state.answerTime.Add(recheckInterval)
+		}
 		lifetime = min(max(now.Sub(suspected.since)/2, recheckInterval, state.computeBackoff()), lifetime)
 	}
 	// The searcher of a starved process wakes late, and must still find the answer.
@@ -180,7 +187,7 @@ func (r *router) findMoveTime(chain *chainView, suspected suspicion, now time.Ti
 	case suspected.refusal != causeStall:
 		return now
 	default:
-		return state.computeMoveTime(suspected.since, r.timers[roleHead].ProbeDelay())
+		return state.computeMoveTime(suspected.since, &r.timers[roleHead])
 	}
 }
 

@@ -109,6 +109,7 @@ func (c *Client) OpenStream(ctx context.Context, prefix string, config StreamCon
 	if err != nil {
 		return nil, err
 	}
+	c.router.recordStream()
 	return &Stream{writer, config.WindowBytes}, nil
 }
 

@@ -27,6 +27,8 @@ const (
 	baseHedgeDelay = 60 * time.Millisecond
 	// hedgeAge leaves a frame of a stream time for two appends within a second.
 	hedgeAge = 250 * time.Millisecond
+	// maxUrgentDelay bounds each step of an urgent client's move, since a frame may need several appends before and after it.
+	maxUrgentDelay = 75 * time.Millisecond
 )
 
 // EstimateTransferTime returns the time that sizeBytes take at 50 MB/s.
@@ -39,6 +41,26 @@ func EstimateTransferTime(sizeBytes int) time.Duration {
 type ProbeTimer struct {
 	meanLatency, meanLargeLatency, peakSilence time.Duration
 	responseCount                              int
+	// meanMixedLatency covers requests of every size.
+	meanMixedLatency time.Duration
+	// HasStream is true if one late request delays the acknowledgments of all later ones.
+	HasStream bool
+}
+
+// IsUrgent reports whether an early move is worth further probes and dials. It is not once the usual latency shows an overload.
+func (t *ProbeTimer) IsUrgent() bool { return t.HasStream && t.meanMixedLatency <= hedgeAge }
+
+// IsOverdue reports whether an urgent client takes a head whose queue has queueDelay for stalled, even if that head does not.
+func (t *ProbeTimer) IsOverdue(queueDelay time.Duration) bool {
+	return t.IsUrgent() && queueDelay > max(hedgeAge, latencyMultiple*t.meanMixedLatency)
+}
+
+// LimitIfUrgent bounds a delay that only protects overloaded servers from probes and moves.
+func (t *ProbeTimer) LimitIfUrgent(delay time.Duration) time.Duration {
+	if t.IsUrgent() {
+		return min(delay, maxUrgentDelay)
+	}
+	return delay
 }
 
 // ProbeDelay returns how long a connection with a request in flight is quiet before it is probed.
@@ -50,9 +72,9 @@ func (t *ProbeTimer) ProbeDelay() time.Duration {
 // a busy server would get several probes for each large one.
 func (t *ProbeTimer) SelectProbeDelay(sizeBytes int) time.Duration {
 	if sizeBytes < LargeBlobBytes {
-		return t.ProbeDelay()
+		return t.LimitIfUrgent(t.ProbeDelay())
 	}
-	return max(t.ProbeDelay(), min(latencyMultiple*t.meanLargeLatency, maxLargeProbeDelay))
+	return max(t.LimitIfUrgent(t.ProbeDelay()), min(latencyMultiple*t.meanLargeLatency, maxLargeProbeDelay))
 }
 
 // SilenceTimeout returns how long after a probe a quiet server counts as silent.
@@ -61,7 +83,7 @@ func (t *ProbeTimer) SilenceTimeout() time.Duration {
 	if t.responseCount < warmUpCount {
 		minimum = coldSilenceTimeout
 	}
-	return min(max(minimum, latencyMultiple*t.meanLatency, peakMultiple*t.peakSilence), maxSilenceTimeout)
+	return min(max(minimum, t.LimitIfUrgent(latencyMultiple*t.meanLatency), peakMultiple*t.peakSilence), maxSilenceTimeout)
 }
 
 // HedgeDelay returns how long a head reports a stall before an append that it cannot
@@ -90,6 +112,7 @@ func (t *ProbeTimer) ObserveDiscovery(latency time.Duration) {
 // does not hide the next.
 func (t *ProbeTimer) ObserveResponse(sizeBytes int, latency time.Duration) {
 	t.responseCount++
+	t.meanMixedLatency += (min(latency, 2*hedgeAge) - t.meanMixedLatency) / warmUpCount
 	t.peakSilence -= t.peakSilence / peakLifetime
 	switch total := t.computeTotal(); {
 	case sizeBytes >= LargeBlobBytes:

@@ -63,3 +63,28 @@ func TestHedgeDelayCountsTheWaitBeforeTheReport(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamDetectsAFaultEarlyUnlessItsLatencyShowsAnOverload(t *testing.T) {
+	testCases := []struct {
+		name              string
+		hasStream         bool
+		latency, expected time.Duration
+	}{
+		{"stream", true, 150 * time.Millisecond, maxUrgentDelay},
+		{"no stream", false, 150 * time.Millisecond, 300 * time.Millisecond},
+		{"overload", true, 400 * time.Millisecond, 800 * time.Millisecond},
+	}
+	for _, testCase := range testCases {
+		timer := ProbeTimer{HasStream: testCase.hasStream}
+		for range 200 {
+			timer.ObserveResponse(1, testCase.latency)
+		}
+		probeDelay, silenceTimeout := timer.SelectProbeDelay(1).Round(time.Millisecond), timer.SilenceTimeout().Round(time.Millisecond)
+		if probeDelay != testCase.expected || silenceTimeout != testCase.expected {
+			t.Errorf("%s: probe delay = %v, silence timeout = %v, expected %v", testCase.name, probeDelay, silenceTimeout, testCase.expected)
+		}
+		if actual, expected := timer.IsOverdue(3*testCase.latency), testCase.expected == maxUrgentDelay; actual != expected || timer.IsOverdue(testCase.latency) {
+			t.Errorf("%s: IsOverdue(%v) = %t, expected %t, and false for the usual latency", testCase.name, 3*testCase.latency, actual, expected)
+		}
+	}
+}

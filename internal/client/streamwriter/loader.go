@@ -76,6 +76,9 @@ func (w *Writer) waitForLoader(condition func() bool) bool {
 	return w.err == nil
 }
 
+// computeSendLimit returns the share of the window that loaded parts may take. The rest lets frames reach the spool during an outage.
+func (w *Writer) computeSendLimit() int { return w.config.WindowBytes - w.config.WindowBytes/4 }
+
 func (w *Writer) loadPart(reader *spool.Reader) (err error) {
 	p := &part{hasChecksum: true}
 	syncedCount := w.spooling.syncedCount
@@ -86,16 +89,21 @@ func (w *Writer) loadPart(reader *spool.Reader) (err error) {
 	p.isResent = p.Request.Writer != w.config.Writer
 	sizeBytes := int(p.Length) + p.measureOverhead()
 	// The spool of an earlier writer may have a part that exceeds this window.
-	if !w.waitForLoader(func() bool { return w.sendBytes == 0 || w.sendBytes+sizeBytes <= w.config.WindowBytes/2 }) {
+	hasCapacity := func() bool {
+		return w.sendBytes == 0 || w.sendBytes+sizeBytes <= min(w.computeSendLimit(), w.config.WindowBytes-w.inputBytes)
+	}
+	if !w.waitForLoader(hasCapacity) {
 		return nil
 	}
+	w.sendBytes += sizeBytes
 	p.payload = buffer.Get(int(p.Length))
 	w.runUnlocked(func() { err = reader.ReadPayload(&p.Entry, p.payload.Bytes) })
 	if err != nil {
 		p.payload.Release()
+		w.sendBytes -= sizeBytes
+		w.callerSignal.Notify()
 		return err
 	}
-	w.sendBytes += sizeBytes
 	w.ledger.parts = append(w.ledger.parts, p)
 	w.sendParts()
 	return nil

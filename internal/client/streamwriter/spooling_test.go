@@ -326,3 +326,21 @@ func TestSpoolGivesUpOnlyDamagedFrames(t *testing.T) {
 		})
 	})
 }
+
+func TestSpoolSendsMostOfTheWindowAndStillTakesFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.beforeStore = waitForOutage
+		ctx, cancel := context.WithCancel(t.Context())
+		w := c.openWriter(ctx, c.newSpoolConfig(memoryfilesystem.New()))
+		for range 3 {
+			requireSuccess(t, w.WriteFrame(make([]byte, MinWindowBytes+1)))
+		}
+		synctest.Wait()
+		if w.sendBytes <= MinWindowBytes/2 || w.sendBytes > MinWindowBytes*3/4 {
+			t.Errorf("%d bytes are in flight, expected a half to three quarters of the window of %d", w.sendBytes, MinWindowBytes)
+		}
+		cancel()
+		<-w.Done()
+	})
+}

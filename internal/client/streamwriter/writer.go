@@ -370,7 +370,7 @@ func (w *Writer) reserveSpace(sizeBytes int) error {
 	}
 	err := w.waitUntil(func() bool {
 		if w.spooling != nil {
-			return w.inputBytes+sizeBytes <= w.config.WindowBytes/2
+			return w.inputBytes+sizeBytes <= min(w.config.WindowBytes/2, w.config.WindowBytes-min(w.sendBytes, w.computeSendLimit()))
 		}
 		return w.inputBytes+w.sendBytes+sizeBytes <= w.config.WindowBytes
 	})
