@@ -34,7 +34,7 @@ func findSocket(conn Conn) *tcpConn {
 	case *tcpConn:
 		return socket
 	case *tlsConn:
-		return socket.records.tcpConn
+		return socket.socket
 	}
 	return nil
 }

@@ -64,6 +64,12 @@ type NonblockingWriter interface {
 	TryWrite(buffers [][]byte) (count int, needsFlush bool)
 }
 
+// InputWaiter is a Conn whose reader needs no buffer while it waits.
+type InputWaiter interface {
+	// WaitForInput waits like Read, but returns no bytes. The next Read then usually has some at once.
+	WaitForInput() error
+}
+
 // Conn is an ordered byte stream with one reader and one writer. Close may be
 // called from any task, does not block, and interrupts both. An expired
 // deadline gives an error that wraps os.ErrDeadlineExceeded; the zero time

@@ -31,6 +31,7 @@ type tcpConn struct {
 	// The callbacks are allocated once, and exchange their values through the fields.
 	readCallback, writeCallback, tryWriteCallback func(descriptor uintptr) bool
 	readBuffer                                    []byte
+	readTarget                                    inputBuffer
 	writeBuffers                                  [][]byte
 	vectors                                       []unix.Iovec
 	readCount, writeCount                         int
@@ -74,6 +75,12 @@ func (c *tcpConn) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	c.readBuffer = buffer[:min(len(buffer), maxTransferBytes)]
+	return c.readInto(nil)
+}
+
+// readInto implements recordSource. If target is nil, it reads into c.readBuffer.
+func (c *tcpConn) readInto(target inputBuffer) (int, error) {
+	c.readTarget = target
 	err := c.raw.Read(c.readCallback)
 	c.readBuffer = nil
 	switch {
@@ -88,9 +95,16 @@ func (c *tcpConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *tcpConn) readOnce(descriptor uintptr) (isDone bool) {
+	if c.readTarget != nil {
+		c.readBuffer = c.readTarget.reserveInput()
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&c.readBuffer[0])), uintptr(len(c.readBuffer)), 0, 0, 0)
 	c.readCount = int(count)
 	c.readErrno = errno
+	if errno == unix.EAGAIN && c.readTarget != nil {
+		c.readBuffer = nil
+		c.readTarget.shrinkInput()
+	}
 	return errno != unix.EAGAIN
 }
 

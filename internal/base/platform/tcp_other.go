@@ -20,6 +20,8 @@ func (c *tcpConn) measureRoundTrip() time.Duration { return c.connectDuration }
 
 func (Socket) isClosedByPeer() bool { return false }
 
+func (c *tcpConn) readInto(target inputBuffer) (int, error) { return c.Read(target.reserveInput()) }
+
 func (c *tcpConn) WriteBuffers(buffers [][]byte) error {
 	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)
 	return err

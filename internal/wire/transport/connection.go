@@ -111,7 +111,7 @@ func (c *serverConn) serveRequests(isReserved bool) {
 		err = c.serveRequest()
 		c.updateDeadline()
 	}
-	c.reader.returnBurstBuffer()
+	c.reader.releaseStorage()
 	c.cancellation.Cancel()
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
 		c.Send(Frame{Type: protocol.TypeError, Prefix: EncodeJSON(refusal), Sent: c.Close})

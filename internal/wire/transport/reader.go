@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -24,15 +25,20 @@ type streamReader struct {
 	// burstBuffers has a unit for each burst buffer that may be borrowed, or is nil.
 	burstBuffers *semaphore.Weighted
 
-	own []byte
-	// burst replaces own unless it is nil.
-	burst *buffer.Buffer
-	// unread is a part of own or of burst, whose capacity reaches to the end of that.
+	// waiter is stream, or nil if it has no such method.
+	waiter platform.InputWaiter
+
+	// storage is nil while waiter waits for a frame, so the active connections share a few buffers that stay in the processors' caches.
+	storage *buffer.Buffer
+	// isBurst is true if storage is a burst buffer, or if the next fill replaces it with one.
+	isBurst bool
+	// unread is a part of storage, and its capacity reaches to the end of that.
 	unread []byte
 }
 
 func newStreamReader(stream io.Reader) streamReader {
-	return streamReader{stream: stream, own: make([]byte, readBufferBytes)}
+	waiter, _ := stream.(platform.InputWaiter)
+	return streamReader{stream: stream, waiter: waiter}
 }
 
 func (r *streamReader) countBuffered() int { return len(r.unread) }
@@ -71,7 +77,7 @@ func (r *streamReader) discard(sizeBytes int) error {
 // Read bypasses the buffer for a large destination.
 func (r *streamReader) Read(destination []byte) (int, error) {
 	if len(r.unread) == 0 && len(destination) >= readBufferBytes {
-		r.returnBurstBuffer()
+		r.releaseStorage()
 		return r.stream.Read(destination)
 	}
 	if _, err := r.peek(min(len(destination), 1)); err != nil {
@@ -87,17 +93,28 @@ func (r *streamReader) fill() error {
 	wasFilled := len(r.unread) == cap(r.unread)
 	switch {
 	case len(r.unread) == 0:
-		r.returnBurstBuffer()
+		r.releaseStorage()
+		if r.waiter != nil {
+			if err := r.waiter.WaitForInput(); err != nil {
+				return err
+			}
+		}
 	case wasFilled:
 		r.borrowBurstBuffer()
 	}
-	storage := r.own
-	if r.burst != nil {
-		storage = r.burst.Bytes
+	sizeBytes, previous := readBufferBytes, r.storage
+	if r.isBurst {
+		sizeBytes = burstBufferBytes
 	}
-	keptBytes := copy(storage, r.unread)
-	count, err := r.stream.Read(storage[keptBytes:])
-	r.unread = storage[:keptBytes+count]
+	if previous == nil || len(previous.Bytes) != sizeBytes {
+		r.storage = buffer.Get(sizeBytes)
+	}
+	keptBytes := copy(r.storage.Bytes, r.unread)
+	if previous != r.storage {
+		previous.Release()
+	}
+	count, err := r.stream.Read(r.storage.Bytes[keptBytes:])
+	r.unread = r.storage.Bytes[: keptBytes+count : sizeBytes]
 	if count > 0 {
 		return nil
 	}
@@ -106,18 +123,16 @@ func (r *streamReader) fill() error {
 
 // borrowBurstBuffer reports whether the next fill uses a burst buffer, provided that a byte is unread.
 func (r *streamReader) borrowBurstBuffer() bool {
-	if r.burst == nil && r.burstBuffers != nil && r.burstBuffers.TryAcquire(1) {
-		r.burst = buffer.Get(burstBufferBytes)
-	}
-	return r.burst != nil
+	r.isBurst = r.isBurst || r.burstBuffers != nil && r.burstBuffers.TryAcquire(1)
+	return r.isBurst
 }
 
-// returnBurstBuffer drops the unread bytes.
-func (r *streamReader) returnBurstBuffer() {
-	r.unread = nil
-	if r.burst != nil {
-		r.burst.Release()
-		r.burst = nil
+// releaseStorage drops the unread bytes.
+func (r *streamReader) releaseStorage() {
+	r.storage.Release()
+	r.storage, r.unread = nil, nil
+	if r.isBurst {
+		r.isBurst = false
 		r.burstBuffers.Release(1)
 	}
 }
