@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -18,6 +19,9 @@ const (
 	memoryLimitInterval  = 250 * time.Millisecond
 	// garbagePercent lets a small heap grow fivefold between collections. For a large one, the limit triggers them.
 	garbagePercent = 400
+	// The work of a collection grows with the connections, each of which has a goroutine, and hardly with the payloads.
+	// With room for garbageBytesPerGoroutine, collections become rarer as they become longer. See journal/connection-cost.md.
+	garbageBytesPerGoroutine = 32 << 10
 	// The runtime does not count the arena of the batches, the catalog's cache and write buffers, or
 	// the kernel's memory. They get unmanagedBytes and 1/unmanagedDivisor of the cgroup's limit.
 	unmanagedBytes   = 80 << 20
@@ -29,7 +33,8 @@ type memoryUsage struct {
 	// liveBytes is the heap that the last collection found reachable.
 	liveBytes, stackBytes int
 	// overheadBytes is for fragmentation and the runtime's own structures.
-	overheadBytes int
+	overheadBytes  int
+	goroutineCount int
 }
 
 func measureMemoryUsage() memoryUsage {
@@ -42,16 +47,16 @@ func measureMemoryUsage() memoryUsage {
 		{Name: "/memory/classes/other:bytes"},
 	}
 	metrics.Read(samples)
-	usage := memoryUsage{liveBytes: int(samples[0].Value.Uint64()), stackBytes: int(samples[1].Value.Uint64())}
+	usage := memoryUsage{liveBytes: int(samples[0].Value.Uint64()), stackBytes: int(samples[1].Value.Uint64()), goroutineCount: runtime.NumGoroutine()}
 	for _, sample := range samples[2:] {
 		usage.overheadBytes += int(sample.Value.Uint64())
 	}
 	return usage
 }
 
-// computeMemoryLimit leaves room for garbage of half of the memory that a collection must scan, unless the cgroup has less.
+// computeMemoryLimit leaves room for garbage of half of the memory that a collection must scan, and for that of each goroutine, unless the cgroup has less.
 func computeMemoryLimit(usage memoryUsage, limits resources.Limits) int {
-	neededBytes := (usage.liveBytes+usage.stackBytes)*3/2 + usage.overheadBytes
+	neededBytes := (usage.liveBytes+usage.stackBytes)*3/2 + usage.goroutineCount*garbageBytesPerGoroutine + usage.overheadBytes
 	limitBytes := max(neededBytes/memoryLimitStepBytes*memoryLimitStepBytes, minMemoryLimitBytes)
 	return min(limitBytes, limits.MemoryBytes-limits.MemoryBytes/unmanagedDivisor-unmanagedBytes)
 }
