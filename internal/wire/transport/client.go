@@ -54,6 +54,8 @@ type session struct {
 	conn   *Conn   // nil while dialing
 	unsent []Frame // queued while dialing
 	calls  map[uint64]*Call
+	// wasPipelined is true if the last request was sent beside another call. Responses that arrive together then cause requests together.
+	wasPipelined bool
 	// isAccepted is true once only the TLS handshake remains of the dial. It needs no lock.
 	isAccepted atomic.Bool
 	// resolveTime is nil until the dial knows the host's addresses. It needs no lock.
@@ -178,7 +180,9 @@ func (c *Client) StartTagged(tag admission.Tag, requestType protocol.Type, prefi
 	defer c.mutex.Unlock()
 	call := c.registerCall(tag, requestType, done)
 	if c.session.conn != nil {
-		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: len(c.session.calls) == 1})
+		isPipelined := len(c.session.calls) > 1
+		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: !isPipelined && !c.session.wasPipelined})
+		c.session.wasPipelined = isPipelined
 	} else {
 		c.session.unsent = append(c.session.unsent, Frame{Type: requestType, CallID: call.id, Prefix: slices.Clone(prefix), Payload: payload})
 	}
@@ -403,6 +407,7 @@ func (c *Client) runSession(ctx context.Context, s *session) error {
 		return err
 	}
 	conn := NewConn(c.runtime, stream)
+	conn.isCoalescing = true
 	defer conn.Close()
 	if !c.attachConn(s, conn) {
 		return errClosed

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ const (
 	// splitting a batch that way cost a chain 12% of its throughput.
 	defaultWriteBytes = 128 << 10
 	bulkWriteBytes    = 2 << 20
+	// A write of coalescedBytes fills a packet on any link, so it waits for no further frame.
+	coalescedBytes = 64 << 10
 )
 
 // Header is the fixed part of a frame.
@@ -157,6 +160,8 @@ type Conn struct {
 	flush         func()
 	writeTimeout  time.Duration
 	maxWriteBytes int
+	// isCoalescing makes the flushing task yield before a small write. A chain's links do not, since every append would wait.
+	isCoalescing bool
 
 	mutex      sync.Mutex
 	queue      []queuedFrame
@@ -269,7 +274,7 @@ func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
 
 // flushFrames writes the queued frames, many with one system call, until none is left.
 func (c *Conn) flushFrames() {
-	for c.takeFrames() {
+	for c.yieldToSenders(); c.takeFrames(); c.yieldToSenders() {
 		c.flushBuffers = c.flushBuffers[:0]
 		for _, frame := range c.flushQueue {
 			c.flushBuffers = frame.appendUnwritten(c.flushBuffers)
@@ -281,6 +286,23 @@ func (c *Conn) flushFrames() {
 		releaseFrames(c.flushQueue)
 		clear(c.flushQueue)
 		clear(c.flushBuffers)
+	}
+}
+
+// yieldToSenders lets the runnable tasks queue their frames before a write that has room for more. The runtime runs a new task
+// before all others, so each frame would otherwise take a system call and a packet. It takes no time while a processor is idle.
+func (c *Conn) yieldToSenders() {
+	if !c.isCoalescing {
+		return
+	}
+	c.mutex.Lock()
+	queuedBytes := 0
+	for index := 0; index < len(c.queue) && queuedBytes < coalescedBytes; index++ {
+		queuedBytes += c.queue[index].end - c.queue[index].start
+	}
+	c.mutex.Unlock()
+	if queuedBytes > 0 && queuedBytes < coalescedBytes {
+		runtime.Gosched()
 	}
 }
 

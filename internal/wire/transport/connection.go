@@ -57,6 +57,7 @@ func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
 	c.reader.burstBuffers = s.burstBuffers
 	c.writer.serverConn = c
 	c.flush = c.writer.flushResponses
+	c.isCoalescing = true
 	c.writeTimeout = responseWriteTimeout
 	c.observeWait = c.reportWait
 	return c

@@ -40,7 +40,7 @@ func (f *queuedFrame) isEvicted() bool {
 
 func (w *responseWriter) flushResponses() {
 	w.pace = admission.Pace{}
-	for w.takeResponses(true) {
+	for w.yieldToSenders(); w.takeResponses(true); {
 		if w.writeStep() != nil {
 			w.Close()
 			w.removeFrames(len(w.flushQueue))
