@@ -25,6 +25,7 @@ func (s *Server) countCopies(requested cluster.EpochID) (protocol.CopiesResponse
 	if err := s.epochs.Confirm(view); err != nil {
 		return protocol.CopiesResponse{}, err
 	}
+	s.transport.Admission.Reads.Resume(1)
 	status := s.Status()
 	if status.Projection.ID() != view.Projection.ID() {
 		return protocol.CopiesResponse{}, s.epochs.View().NewWrongEpochError("%s has left epoch %d", s.config.Name, view.Projection.Epoch)

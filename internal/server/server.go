@@ -154,7 +154,9 @@ func New(config Config) (*Server, error) {
 		SpaceLevel: s.manager.SpaceLevel, HasForwardSpace: s.manager.HasForwardSpace, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,
 		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent, Quotas: s.quotas,
 	})
-	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Reads: &s.reads})
+	s.tail = tail.New(tail.Config{
+		Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Pacer: s.transport.Admission.Reads, Reads: &s.reads,
+	})
 	s.feed = feed.New(feed.Config{Name: config.Name, Tasks: s.tasks, Epochs: s.epochs})
 	s.epochWaiters = epochWaiters{tasks: s.tasks, epochs: s.epochs}
 	s.routes = s.buildRoutes()

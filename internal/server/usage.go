@@ -50,6 +50,7 @@ func (s *Server) replyWithUsage(request *transport.Request, chain uint32, scopes
 	if err := s.epochs.Confirm(view); err != nil {
 		return err
 	}
+	s.transport.Admission.Reads.Resume(1)
 	if !view.Replica.IsHead() && !view.Replica.IsTail() && view.Replica.Watermark() < durable {
 		return protocol.Errorf(protocol.Unavailable, "%s does not know whether the log of chain %d is committed up to offset %d", s.config.Name, chain, durable)
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// readsPerProcessor reads of a round take about 0.5 ms. More lengthen the appends' tail, and gain no throughput.
-	readsPerProcessor = 8
+	// ReadsPerProcessor reads of a round take up to 0.5 ms. More lengthen the appends' tail, and gain no throughput.
+	ReadsPerProcessor = 16
 	// A waiter first looks at its caller and its observer after firstCheckDelay, since most waits are far shorter.
 	firstCheckDelay = 10 * time.Millisecond
 	// checkInterval applies from then on to a waiter without an observer.
@@ -21,6 +21,7 @@ const (
 // ReadPacer keeps reads from delaying the other tasks of a server, which has no task priorities. It admits a fixed number
 // of reads per round, and a round lasts as long as a packet of a peer waits for a processor. So that wait is at most the CPU time
 // of one round's reads, and there is no limit while a processor is idle. A read holds nothing while it waits for a peer or a disk.
+// A confirmation of the epoch releases all its reads at once, so they pass the pacer again, before any new read.
 // Waiting clients take turns. It is safe for concurrent use. See journal/read-pacing.md.
 type ReadPacer struct {
 	runtime platform.Runtime
@@ -32,6 +33,8 @@ type ReadPacer struct {
 	// queues has the waiters of each client in order, which lists the clients by their next turn.
 	queues map[ClientID][]*readWaiter
 	order  []ClientID
+	// resuming has the waiters of Resume, which precede those of queues.
+	resuming []*readWaiter
 }
 
 type readWaiter struct {
@@ -55,7 +58,13 @@ func (p *ReadPacer) Admit(caller Caller, readCount int, observe WaitObserver) (i
 		return true
 	}
 	w := &readWaiter{readCount, p.runtime.NewSignal()}
-	if !p.addWaiter(caller.ID, w) {
+	isAdded := p.addWaiter(w, func() {
+		if len(p.queues[caller.ID]) == 0 {
+			p.order = append(p.order, caller.ID)
+		}
+		p.queues[caller.ID] = append(p.queues[caller.ID], w)
+	})
+	if !isAdded {
 		return true
 	}
 	for interval := firstCheckDelay; !w.admitted.Wait(context.Background(), interval); {
@@ -70,17 +79,25 @@ func (p *ReadPacer) Admit(caller Caller, readCount int, observe WaitObserver) (i
 	return true
 }
 
-// addWaiter returns false if a round has meanwhile left credit for w.
-func (p *ReadPacer) addWaiter(client ClientID, w *readWaiter) (isAdded bool) {
+// Resume waits until readCount admitted reads may continue after their confirmation.
+func (p *ReadPacer) Resume(readCount int) {
+	if p.TryAdmit(readCount) {
+		return
+	}
+	w := &readWaiter{readCount, p.runtime.NewSignal()}
+	if p.addWaiter(w, func() { p.resuming = append(p.resuming, w) }) {
+		w.admitted.Wait(context.Background(), platform.NoTimeout)
+	}
+}
+
+// addWaiter calls enqueue with the mutex held, unless a round has meanwhile left credit for w.
+func (p *ReadPacer) addWaiter(w *readWaiter, enqueue func()) (isAdded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.TryAdmit(w.readCount) {
 		return false
 	}
-	if len(p.queues[client]) == 0 {
-		p.order = append(p.order, client)
-	}
-	p.queues[client] = append(p.queues[client], w)
+	enqueue()
 	if !p.isRunning {
 		p.isRunning = true
 		p.runtime.Go(p.runRounds)
@@ -94,7 +111,7 @@ func (p *ReadPacer) runRounds() {
 		if waiter, isPolled := p.runtime.(platform.PollWaiter); isPolled {
 			processorCount = waiter.WaitForPoll()
 		}
-		hasWaiters = p.admitWaiters(readsPerProcessor * processorCount)
+		hasWaiters = p.admitWaiters(ReadsPerProcessor * processorCount)
 	}
 }
 
@@ -102,6 +119,10 @@ func (p *ReadPacer) runRounds() {
 func (p *ReadPacer) admitWaiters(readCount int) (hasWaiters bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for ; readCount > 0 && len(p.resuming) > 0; p.resuming = p.resuming[1:] {
+		readCount -= p.resuming[0].readCount
+		p.resuming[0].admitted.Notify()
+	}
 	for readCount > 0 && len(p.order) > 0 {
 		client := p.order[0]
 		queue := p.queues[client]
@@ -115,6 +136,6 @@ func (p *ReadPacer) admitWaiters(readCount int) (hasWaiters bool) {
 		}
 	}
 	p.credit.Store(int64(readCount))
-	p.isRunning = len(p.order) > 0
+	p.isRunning = len(p.resuming) > 0 || len(p.order) > 0
 	return p.isRunning
 }

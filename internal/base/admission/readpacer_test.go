@@ -15,7 +15,7 @@ type busyRuntime struct {
 	roundEnds chan struct{}
 }
 
-const roundReadCount = 2 * readsPerProcessor
+const roundReadCount = 2 * ReadsPerProcessor
 
 func (r busyRuntime) WaitForPoll() (processorCount int) {
 	<-r.roundEnds
@@ -89,5 +89,27 @@ func TestWaitingReadIsObservedAndCanBeCanceled(t *testing.T) {
 			t.Errorf("admitted = %t after %d observations, expected false after 3", isAdmitted, observationCount)
 		}
 		runtime.endRound()
+	})
+}
+
+func TestConfirmedReadsPrecedeNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runtime := busyRuntime{roundEnds: make(chan struct{})}
+		pacer := NewReadPacer(runtime)
+		newCount := startReads(pacer, Caller{ID: 1}, roundReadCount)
+		var resumedCount atomic.Int64
+		for range 3 {
+			go func() {
+				pacer.Resume(roundReadCount / 2)
+				resumedCount.Add(roundReadCount / 2)
+			}()
+		}
+		synctest.Wait()
+		for round, expected := range [][2]int64{{roundReadCount, 0}, {roundReadCount * 3 / 2, roundReadCount / 2}, {roundReadCount * 3 / 2, roundReadCount}} {
+			runtime.endRound()
+			if actual := [2]int64{resumedCount.Load(), newCount.Load()}; actual != expected {
+				t.Errorf("resumed and new reads after round %d = %v, expected %v", round, actual, expected)
+			}
+		}
 	})
 }

@@ -1,7 +1,6 @@
 package tail
 
-// A small read whose bytes are in RAM gets no task of its own. The reads of one event loop wait for a confirmation
-// together, and that loop answers them in turn. See journal/small-reads.md.
+// Requests wait for a confirmation in batches, and a small read whose bytes are in RAM gets no task of its own. See journal/small-reads.md.
 
 import (
 	"sync"
@@ -20,36 +19,41 @@ type dataRead struct {
 	arrival time.Time
 }
 
-// eventLoop runs tasks that do not block. See platform.EventLoop.
-type eventLoop interface{ Post(task func()) }
+// pendingRead is a request that needs a confirmation of view's epoch.
+type pendingRead struct {
+	dataRead
+	view *epoch.View
+	// serve is nil for a small read. Otherwise dataRead has only its request, to which serve replies unless it returns an error.
+	serve func(view *epoch.View) error
+}
 
-// readBatch holds the reads of one loop that wait for one confirmation.
+// readBatch holds the reads that wait for one confirmation.
 type readBatch struct {
 	view *epoch.View
 	// While Epochs.CountConfirmations is confirmationCount, the batch's confirmation has not started, so a read may join.
 	confirmationCount uint64
-	reads             []dataRead
+	reads             []pendingRead
 }
 
-// readBatcher has the latest batch of a loop. Its mutex guards the reads of all its batches.
+// readBatcher has the latest batch. Its mutex guards the reads of all batches.
 type readBatcher struct {
 	mutex  sync.Mutex
 	latest *readBatch
 }
 
 // addRead returns the batch that read has begun, or nil if it has joined one.
-func (b *readBatcher) addRead(epochs Epochs, view *epoch.View, read dataRead) (begun *readBatch) {
+func (b *readBatcher) addRead(epochs Epochs, read pendingRead) (begun *readBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if count := epochs.CountConfirmations(); b.latest == nil || b.latest.view != view || b.latest.confirmationCount != count {
-		begun = &readBatch{view: view, confirmationCount: count}
+	if count := epochs.CountConfirmations(); b.latest == nil || b.latest.view != read.view || b.latest.confirmationCount != count {
+		begun = &readBatch{view: read.view, confirmationCount: count}
 		b.latest = begun
 	}
 	b.latest.reads = append(b.latest.reads, read)
 	return begun
 }
 
-func (b *readBatcher) takeReads(batch *readBatch) []dataRead {
+func (b *readBatcher) takeReads(batch *readBatch) []pendingRead {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.latest == batch {
@@ -58,36 +62,17 @@ func (b *readBatcher) takeReads(batch *readBatch) []dataRead {
 	return batch.reads
 }
 
-// startSmallRead does not block.
-func (t *Tail) startSmallRead(read dataRead) {
-	if loop, view := read.request.Loop(), t.Epochs.TryAdmit(read.Epoch); loop != nil && view != nil && view.Replica.MayServeBytes() {
-		t.batchRead(loop, view, read)
+// finishBatch does not block.
+func (t *Tail) finishBatch(batch *readBatch, confirmationErr error) {
+	reads := t.batcher.takeReads(batch)
+	if confirmationErr != nil {
+		for _, read := range reads {
+			read.request.Fail(confirmationErr)
+		}
 		return
 	}
-	t.confirmEpoch(read.request, read.Epoch, func(view *epoch.View) { t.enqueueRead(confirmedRead{read, view}) })
-}
-
-func (t *Tail) batchRead(loop eventLoop, view *epoch.View, read dataRead) {
-	stored, exists := t.batchers.Load(loop)
-	if !exists {
-		stored, _ = t.batchers.LoadOrStore(loop, &readBatcher{})
-	}
-	batcher := stored.(*readBatcher)
-	if batch := batcher.addRead(t.Epochs, view, read); batch != nil {
-		t.Epochs.StartConfirmation(view, func(err error) {
-			loop.Post(func() { t.answerBatch(view, batcher.takeReads(batch), err) })
-		})
-	}
-}
-
-// answerBatch does not block.
-func (t *Tail) answerBatch(view *epoch.View, reads []dataRead, confirmationErr error) {
-	for _, read := range reads {
-		if confirmationErr != nil {
-			read.request.Fail(confirmationErr)
-		} else if !t.replyFromCache(view, read) {
-			t.startTask(read.request, func() error { return t.serveRead(view, read) })
-		}
+	for range t.queue.push(reads) {
+		t.Runtime.Go(t.answerQueuedReads)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
@@ -31,17 +33,6 @@ func (f partlyCachedFixture) FindCurrent(view *epoch.View, search lookup.Search)
 	return f.fixture.FindCurrent(view, search)
 }
 
-// serialLoop runs one task at a time.
-type serialLoop struct{ mutex sync.Mutex }
-
-func (l *serialLoop) Post(task func()) {
-	go func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		task()
-	}()
-}
-
 // manualEpochs lets a test start and end each confirmation.
 type manualEpochs struct {
 	Epochs
@@ -55,10 +46,10 @@ func (e *manualEpochs) StartConfirmation(_ *epoch.View, done func(error)) { e.wa
 func TestReadJoinsNoConfirmationThatHasStarted(t *testing.T) {
 	servertest.RunCase(t, "the second confirmation fails", func(t *testing.T) {
 		f, tail := newFixture(t, "b")
-		epochs, loop, handled := &manualEpochs{waiters: make(chan func(error), 3)}, &serialLoop{}, make(chan struct{})
+		epochs, handled := &manualEpochs{waiters: make(chan func(error), 3)}, make(chan struct{})
 		tail.Epochs = epochs
 		client := servertest.Connect(t, func(request *transport.Request) {
-			tail.batchRead(loop, f.view, dataRead{ReadRequest: &protocol.ReadRequest{Name: f.file, Length: 1}, request: request})
+			tail.confirmView(pendingRead{dataRead: dataRead{ReadRequest: &protocol.ReadRequest{Name: f.file, Length: 1}, request: request}}, f.view)
 			handled <- struct{}{}
 		})
 		startRead := func() *transport.Call {
@@ -86,22 +77,13 @@ func TestReadJoinsNoConfirmationThatHasStarted(t *testing.T) {
 }
 
 func TestCachedReadsDoNotWaitForUncachedOnes(t *testing.T) {
-	checkInterleavedReads(t, "event loop", &serialLoop{})
-	checkInterleavedReads(t, "tasks", nil)
-}
-
-func checkInterleavedReads(t *testing.T, name string, loop eventLoop) {
-	servertest.RunCase(t, name, func(t *testing.T) {
+	servertest.RunCase(t, "interleaved reads", func(t *testing.T) {
 		base, tail := newFixture(t, "b")
 		f := partlyCachedFixture{base, make(chan struct{})}
 		tail.Finder = f
 		client := servertest.Connect(t, func(request *transport.Request) {
 			read := &protocol.ReadRequest{Name: f.file, Offset: uint64(request.Body.Bytes[0]), Length: 1}
-			if loop == nil {
-				tail.Read(request, read, true)
-			} else {
-				tail.batchRead(loop, f.view, dataRead{ReadRequest: read, request: request})
-			}
+			tail.Read(request, read, true)
 		})
 		var readersByOffset [2]sync.WaitGroup
 		for index := range 400 {
@@ -117,4 +99,51 @@ func checkInterleavedReads(t *testing.T, name string, loop eventLoop) {
 		close(f.diskReady)
 		readersByOffset[1].Wait()
 	})
+}
+
+// busyRuntime has one processor, and ends a round only when the test sends on roundEnds.
+type busyRuntime struct {
+	platform.System
+	roundEnds chan struct{}
+}
+
+func (r busyRuntime) WaitForPoll() (processorCount int) {
+	<-r.roundEnds
+	return 1
+}
+
+func TestSlowConfirmationReleasesItsReadsInRounds(t *testing.T) {
+	const roundCount = 5
+	for name, mode := range map[string]protocol.ReadMode{"cached reads": protocol.ReadData, "other requests": protocol.ReadCheck} {
+		servertest.RunCase(t, name, func(t *testing.T) {
+			base, tail := newFixture(t, "b")
+			epochs, runtime := &manualEpochs{Epochs: base, waiters: make(chan func(error), 1)}, busyRuntime{roundEnds: make(chan struct{})}
+			f := partlyCachedFixture{base, make(chan struct{})}
+			close(f.diskReady)
+			tail.Epochs, tail.Finder, tail.Pacer = epochs, f, admission.NewReadPacer(runtime)
+			client := servertest.Connect(t, func(request *transport.Request) {
+				tail.Read(request, &protocol.ReadRequest{Mode: mode, Name: f.file, Length: 1}, true)
+			})
+			var answerCount atomic.Int64
+			for range roundCount * admission.ReadsPerProcessor {
+				go func() {
+					if _, err := client.Call(context.Background(), protocol.TypeRead, nil, nil, time.Hour); err == nil {
+						answerCount.Add(1)
+					}
+				}()
+			}
+			time.Sleep(time.Second)
+			(<-epochs.waiters)(nil)
+			for round := 0; ; round++ {
+				time.Sleep(time.Second)
+				if actual, expected := answerCount.Load(), int64(round*admission.ReadsPerProcessor); actual != expected {
+					t.Fatalf("%d answers after %d rounds, expected %d", actual, round, expected)
+				}
+				if round == roundCount {
+					return
+				}
+				runtime.roundEnds <- struct{}{}
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -21,6 +22,7 @@ type Config struct {
 	Epochs  Epochs
 	Finder  Finder
 	Slots   handover.Slots
+	Pacer   *admission.ReadPacer
 	// Reads counts the replies with data.
 	Reads *stats.Operations
 }

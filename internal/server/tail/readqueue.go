@@ -1,86 +1,94 @@
 package tail
 
-// Without event loops, a few tasks answer the small reads that a confirmation releases, in turn. See journal/small-reads.md.
+// A few tasks answer the reads that a confirmation releases, in turns that the pacer admits. See journal/read-pacing.md.
 
 import (
-	"slices"
 	"sync"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 )
 
-// readsPerTask reads take about as long as waking a thread for another task.
-const readsPerTask = 8
-
-// confirmedRead is a small read whose epoch is confirmed.
-type confirmedRead struct {
-	dataRead
-	view *epoch.View
-}
+// readsPerTurn lets the tasks take all of a round, so that no read is admitted while the queue is long.
+const readsPerTurn = admission.ReadsPerProcessor
 
 // readQueue holds the confirmed reads that no task has taken. It is safe for concurrent use.
 type readQueue struct {
 	mutex sync.Mutex
-	// reads[firstIndex:] are waiting.
-	reads      []confirmedRead
-	firstIndex int
+	// batches has no empty element, and readCount reads in all.
+	batches   [][]pendingRead
+	readCount int
 	// taskCount tasks will call pop again.
 	taskCount int
 }
 
-// push reports whether the caller must start a task that calls pop until that returns isLast.
-func (q *readQueue) push(read confirmedRead) (needsTask bool) {
+// push returns the number of tasks that the caller must start. Each calls pop until that returns isLast.
+func (q *readQueue) push(reads []pendingRead) (newTaskCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.firstIndex > len(q.reads)/2 {
-		q.reads, q.firstIndex = slices.Delete(q.reads, 0, q.firstIndex), 0
-	}
-	q.reads = append(q.reads, read)
-	needsTask = len(q.reads)-q.firstIndex > q.taskCount*readsPerTask && q.taskCount < platform.MaxProcessorCount
-	if needsTask {
-		q.taskCount++
-	}
-	return needsTask
+	q.batches = append(q.batches, reads)
+	q.readCount += len(reads)
+	newTaskCount = max(min((q.readCount+readsPerTurn-1)/readsPerTurn, platform.MaxProcessorCount)-q.taskCount, 0)
+	q.taskCount += newTaskCount
+	return newTaskCount
 }
 
-// pop returns the oldest read, or the zero value if none is waiting. After isLast, the calling task may block.
-func (q *readQueue) pop() (read confirmedRead, isLast bool) {
+// pop fills a prefix of turn with the oldest reads, and returns it. After isLast, the calling task may block.
+func (q *readQueue) pop(turn *[readsPerTurn]pendingRead) (reads []pendingRead, isLast bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.firstIndex < len(q.reads) {
-		read, q.reads[q.firstIndex] = q.reads[q.firstIndex], confirmedRead{}
-		q.firstIndex++
+	count := 0
+	for count < len(turn) && len(q.batches) > 0 {
+		copiedCount := copy(turn[count:], q.batches[0])
+		count += copiedCount
+		if q.batches[0] = q.batches[0][copiedCount:]; len(q.batches[0]) == 0 {
+			q.batches[0] = nil
+			q.batches = q.batches[1:]
+		}
 	}
-	isLast = q.firstIndex == len(q.reads)
+	q.readCount -= count
+	isLast = q.readCount == 0
 	if isLast {
 		q.taskCount--
 	}
-	return read, isLast
-}
-
-// enqueueRead does not block.
-func (t *Tail) enqueueRead(read confirmedRead) {
-	if t.queue.push(read) {
-		t.Runtime.Go(t.answerQueuedReads)
-	}
+	return turn[:count], isLast
 }
 
 func (t *Tail) answerQueuedReads() {
 	platform.GrowStack()
-	for {
-		read, isLast := t.queue.pop()
-		switch {
-		case read.request == nil || t.replyFromCache(read.view, read.dataRead):
-		case isLast:
-			if err := t.serveRead(read.view, read.dataRead); err != nil {
-				read.request.Fail(err)
+	var turn [readsPerTurn]pendingRead
+	for isLast := false; !isLast; {
+		var reads []pendingRead
+		if reads, isLast = t.queue.pop(&turn); len(reads) > 0 {
+			t.Pacer.Resume(len(reads))
+		}
+		for index, read := range reads {
+			if read.serve == nil && t.replyFromCache(read.view, read.dataRead) {
+				continue
 			}
-		default:
-			t.startTask(read.request, func() error { return t.serveRead(read.view, read.dataRead) })
+			if isLast && index == len(reads)-1 {
+				t.serveUncached(read)
+			} else {
+				t.startUncached(read)
+			}
 		}
-		if isLast {
-			return
-		}
+	}
+}
+
+func (t *Tail) startUncached(read pendingRead) {
+	t.Runtime.Go(func() {
+		platform.GrowStack()
+		t.serveUncached(read)
+	})
+}
+
+// serveUncached may block.
+func (t *Tail) serveUncached(read pendingRead) {
+	if read.serve == nil {
+		read.serve = func(view *epoch.View) error { return t.serveRead(view, read.dataRead) }
+	}
+	if err := read.serve(read.view); err != nil {
+		read.request.Fail(err)
 	}
 }

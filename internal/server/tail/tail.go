@@ -6,14 +6,12 @@ package tail
 
 import (
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -33,56 +31,42 @@ const (
 // Tail is safe for concurrent use.
 type Tail struct {
 	Config
-	// batchers maps an eventLoop to its *readBatcher.
-	batchers sync.Map
-	queue    readQueue
+	batcher readBatcher
+	queue   readQueue
 }
 
 // New returns the read path of a server.
 func New(config Config) *Tail { return &Tail{Config: config} }
 
-// serveConfirmed runs serve on its own task once the epoch requested is confirmed. serve replies unless it returns an error.
+// serveConfirmed runs serve, which may block, once the epoch requested is confirmed. serve replies unless it returns an error.
 func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
-	t.confirmEpoch(request, requested, func(view *epoch.View) { t.startTask(request, func() error { return serve(view) }) })
+	t.confirmEpoch(pendingRead{dataRead: dataRead{request: request}, serve: serve}, requested)
 }
 
-// confirmEpoch calls onConfirmed, which must not block, once the epoch requested is confirmed. Otherwise it fails request.
-func (t *Tail) confirmEpoch(request *transport.Request, requested cluster.EpochID, onConfirmed func(view *epoch.View)) {
+// confirmEpoch queues read once the epoch requested is confirmed, and otherwise fails it. It does not block.
+func (t *Tail) confirmEpoch(read pendingRead, requested cluster.EpochID) {
 	if view := t.Epochs.TryAdmit(requested); view != nil {
-		t.confirmView(request, view, onConfirmed)
+		t.confirmView(read, view)
 		return
 	}
 	t.Runtime.Go(func() {
 		if view, err := t.Epochs.Admit(requested); err != nil {
-			request.Fail(err)
+			read.request.Fail(err)
 		} else {
-			t.confirmView(request, view, onConfirmed)
+			t.confirmView(read, view)
 		}
 	})
 }
 
-// startTask runs serve, which replies to request unless it returns an error.
-func (t *Tail) startTask(request *transport.Request, serve func() error) {
-	t.Runtime.Go(func() {
-		platform.GrowStack()
-		if err := serve(); err != nil {
-			request.Fail(err)
-		}
-	})
-}
-
-func (t *Tail) confirmView(request *transport.Request, view *epoch.View, onConfirmed func(view *epoch.View)) {
+func (t *Tail) confirmView(read pendingRead, view *epoch.View) {
 	if err := t.checkRole(view); err != nil {
-		request.Fail(err)
+		read.request.Fail(err)
 		return
 	}
-	t.Epochs.StartConfirmation(view, func(err error) {
-		if err != nil {
-			request.Fail(err)
-		} else {
-			onConfirmed(view)
-		}
-	})
+	read.view = view
+	if batch := t.batcher.addRead(t.Epochs, read); batch != nil {
+		t.Epochs.StartConfirmation(view, func(err error) { t.finishBatch(batch, err) })
+	}
 }
 
 func (t *Tail) checkRole(view *epoch.View) error {
@@ -105,7 +89,7 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 	}
 	pending := dataRead{read, request, arrival}
 	if read.Mode == protocol.ReadData && read.Length > 0 && read.Length <= storage.MaxCachedReadBytes {
-		t.startSmallRead(pending)
+		t.confirmEpoch(pendingRead{dataRead: pending}, read.Epoch)
 		return
 	}
 	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error { return t.serveRead(view, pending) })

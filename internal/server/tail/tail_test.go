@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -37,7 +38,8 @@ func newFixture(t *testing.T, name string) (*fixture, *Tail) {
 		view: &epoch.View{History: servertest.NewHistory(t, projection), Projection: projection, Replica: servertest.StartReplica(t, projection, name)},
 		file: record.FileName{Prefix: "prefix", Epoch: projection.ID(), Counter: 1}.String(),
 	}
-	return f, New(Config{Name: name, Runtime: platform.System{}, Epochs: f, Finder: f, Slots: &fakeSlots{}, Reads: &stats.Operations{}})
+	pacer := admission.NewReadPacer(platform.System{})
+	return f, New(Config{Name: name, Runtime: platform.System{}, Epochs: f, Finder: f, Slots: &fakeSlots{}, Pacer: pacer, Reads: &stats.Operations{}})
 }
 
 func (f *fixture) TryAdmit(cluster.EpochID) *epoch.View              { return nil }
