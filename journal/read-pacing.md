@@ -58,7 +58,30 @@ Three alternating runs on a 32-core VM. Both sides have the client whose waiting
 
 The goodput exceeds 1 because a backlog makes larger batches than the closed loop.
 
+## The burst after a confirmation
+
+Those results did not hold: later runs of the same script gave a p99 of 3 to 15 s, on 4 cores and on 32. Two guesses were wrong. The writer has its own process, so no append waits
+behind a read on its connection. And the client's commits were not needed to explain it. An execution trace of the servers showed the cause:
+
+- The pacer admitted the cheap part of a read, about 9 of its 35 µs. The rest, which is reading, encrypting and sending, follows the confirmation.
+- While a confirmation waited for a peer, the processor was idle. A round then took 0.06 ms, and thousands of reads were admitted.
+- The confirmation released all of them. Runnable tasks waited up to 280 ms, among them those that answer the other members' confirmations, whose next bursts were larger for it.
+
+So "a read holds nothing" was the flaw as well as the merit. Which state a run reached was probably chance: the earlier runs were not traced.
+
+| Option | Result |
+| --- | --- |
+| Bound the reads that wait for a confirmation | Not built. It is the limit on active reads again, with its cost between distant members |
+| Pace the task that confirms | Not built. Writes need confirmations too, and would wait behind the reads |
+| Read the bytes before the confirmation | Not built. Sending is the larger part, and must follow it |
+| **Confirmed reads pass the pacer again, before new ones** | Chosen. A read counts twice, so a round has 16 per processor instead of 8 |
+
+The appends' p99 in that script became 122 and 186 ms on 4 shared cores, and 139 and 147 ms on a quiet 32-core machine. The goodput was 1.15 to 1.64 of the closed loop's.
+All requests of the tail now wait in one batch per confirmation, and up to 16 tasks answer them in turns of 16. The event loops had batches of their own, which would have needed the same fix, and are gone.
+
 ## What remains in `blobs-beside-ingest`
+
+[read-cost.md](read-cost.md) continues this section.
 
 That reads cause all of its tail was a wrong guess. The case keeps 27 to 30 of the 32 processors busy: the servers take 14 to 17, and the generators 12.
 
