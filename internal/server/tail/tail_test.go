@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
-	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
