@@ -61,6 +61,13 @@ func (c *tcpConn) measureRoundTrip() time.Duration {
 	return roundTrip
 }
 
+// DelayAcknowledgments makes the kernel hold the acknowledgment of the next request for a response. It is only a hint.
+func DelayAcknowledgments(conn Conn) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+	})
+}
+
 // isClosedByPeer reports whether the peer has ended its half of the connection, or reset it.
 func (s Socket) isClosedByPeer() (isClosed bool) {
 	s.controlDescriptor(func(descriptor uintptr) {

@@ -18,6 +18,9 @@ func newTCPConn(conn net.Conn) *tcpConn { return &tcpConn{Conn: conn} }
 
 func (c *tcpConn) measureRoundTrip() time.Duration { return c.connectDuration }
 
+// DelayAcknowledgments does nothing.
+func DelayAcknowledgments(Conn) {}
+
 func (Socket) isClosedByPeer() bool { return false }
 
 func (c *tcpConn) readInto(target inputBuffer) (int, error) { return c.Read(target.reserveInput()) }

@@ -219,7 +219,7 @@ func (c *serverConn) startRequest(header Header) (request *Request, isUrgent boo
 	c.busyStart = time.Time{}
 	isUrgent, refusal = c.screenRequest(header)
 	c.updateDeadline()
-	request = &Request{Header: header, conn: c, clientID: c.identifyClient(header)}
+	request = &Request{Header: header, conn: c, arrivalTime: c.runtime.Now(), clientID: c.identifyClient(header)}
 	request.cancellation.Parent = &c.cancellation
 	return request, isUrgent, refusal
 }

@@ -2,11 +2,17 @@ package transport
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+// acknowledgmentDelay is how long Linux waits for a response that can carry the acknowledgment of a request. After a later
+// response it would acknowledge the next request at once, in a packet of its own. See journal/connection-cost.md.
+const acknowledgmentDelay = 40 * time.Millisecond
 
 // Request is a received request. It belongs to one task at a time. Replies never block.
 type Request struct {
@@ -15,6 +21,7 @@ type Request struct {
 	Body *buffer.Buffer
 
 	conn         *serverConn
+	arrivalTime  time.Time
 	clientID     admission.ClientID
 	cancellation admission.Cancellation
 	// requestMemory is held until the reply, and responseMemory until the response is written.
@@ -157,6 +164,9 @@ func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payloa
 		r.ExpectResponse(sizeBytes)
 	}
 	r.responseMemory.ShrinkTo(sizeBytes)
+	if r.conn.runtime.Now().Sub(r.arrivalTime) >= acknowledgmentDelay {
+		platform.DelayAcknowledgments(r.conn.stream)
+	}
 	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, request: r})
 }
 
