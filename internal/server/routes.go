@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -29,8 +30,11 @@ type route struct {
 	handle   handler
 }
 
-func (s *Server) buildRoutes() map[protocol.Type]route {
-	return map[protocol.Type]route{
+// routeTable is indexed by protocol.Type. The route of a type that is no request has no handler.
+type routeTable [math.MaxUint8 + 1]route
+
+func (s *Server) buildRoutes() *routeTable {
+	return &routeTable{
 		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, handleJSON(s.handleTopology)},
 		protocol.TypeWrite:          {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
 		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONAsync(s.head.CheckSpace)},

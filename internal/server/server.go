@@ -84,7 +84,7 @@ type Server struct {
 	mirrorRelay *mirrorrelay.Relay
 	// epochWaiters has the held topology requests.
 	epochWaiters epochWaiters
-	routes       map[protocol.Type]route
+	routes       *routeTable
 
 	registry              *stats.CountingRegistry
 	appends, reads        stats.Operations

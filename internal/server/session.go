@@ -72,9 +72,9 @@ func (s *session) authenticate(token string) {
 
 // Screen checks the permission and the size of a request before its body is read.
 func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
-	route, isKnown := s.server.routes[header.Type]
+	route := &s.server.routes[header.Type]
 	switch {
-	case !isKnown:
+	case route.handle == nil:
 		return false, protocol.Errorf(protocol.InvalidArgument, "frame type %d is not a request", header.Type)
 	case header.BodyBytes > route.maxBodyBytes:
 		return false, protocol.Errorf(protocol.TooLarge, "request of type %d has %d bytes, the limit is %d", header.Type, header.BodyBytes, route.maxBodyBytes)
