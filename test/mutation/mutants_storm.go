@@ -41,7 +41,7 @@ var _ = registerMutants([]mutant{
 		{"base/platform/tls.go", "if t.Server != nil {", "if false {"},
 	}},
 	{"P5", "A stalled client keeps its handshake's slot", testID{"internal/base/platform", "TestHandshakeHoldsNoSlotWhileItWaitsForItsClient"}, []edit{
-		{"base/platform/tls_conn.go", "\tc.slot.release()\n", ""},
+		{"base/platform/tls_conn.go", "\t\tc.handshakeSlot.release()\n", ""},
 	}},
 	{"P5", "An abandoned handshake is computed", testID{"internal/base/platform", "TestAbandonedHandshakeIsNotComputed"}, []edit{
 		{"base/platform/handshake.go", "if (Socket{conn.Conn}).isClosedByPeer() {", "if false {"},

@@ -34,7 +34,7 @@ func findSocket(conn Conn) *tcpConn {
 	case *tcpConn:
 		return socket
 	case *tlsConn:
-		return socket.socket
+		return socket.records.tcpConn
 	}
 	return nil
 }

@@ -43,13 +43,13 @@ func newHandshakeQueue(slotCount int) handshakeQueue {
 	return queue
 }
 
-// admit implements tls.Config.GetConfigForClient for a handshakeConn, and keeps the listener's configuration.
+// admit implements tls.Config.GetConfigForClient for a recordConn, and keeps the listener's configuration.
 func (q handshakeQueue) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if slices.Contains(hello.SupportedProtos, peerProtocol) {
 		return nil, nil
 	}
-	conn, _ := hello.Conn.(*handshakeConn)
-	conn.slot = q.acquire()
+	conn, _ := hello.Conn.(*recordConn)
+	conn.handshakeSlot = q.acquire()
 	if (Socket{conn.Conn}).isClosedByPeer() {
 		return nil, errAbandonedHandshake
 	}

@@ -21,18 +21,18 @@ type handshakeFixture struct {
 	// arrivals gets a value for each ClientHello, and results the outcome of each handshake.
 	arrivals chan struct{}
 	results  chan error
-	lastConn atomic.Pointer[handshakeConn]
+	lastConn atomic.Pointer[recordConn]
 }
 
 func newHandshakeFixture(t *testing.T) *handshakeFixture {
 	f := &handshakeFixture{t: t, network: newTLSNetwork(), queue: newHandshakeQueue(1), arrivals: make(chan struct{}, 16), results: make(chan error, 16)}
 	config := f.network.Server()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		f.lastConn.Store(hello.Conn.(*handshakeConn))
+		f.lastConn.Store(hello.Conn.(*recordConn))
 		f.arrivals <- struct{}{}
 		return f.queue.admit(hello)
 	}
-	listener, err := listenTCP("127.0.0.1:0", func(conn *tcpConn) Conn { return newTLSConn(conn, false, config) })
+	listener, err := listenTCP("127.0.0.1:0", func(conn *tcpConn) Conn { return newTLSConn(conn, tls.Server, config) })
 	if err != nil {
 		t.Fatal(err)
 	}

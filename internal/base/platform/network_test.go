@@ -90,7 +90,7 @@ func TestDialVerifiesTheHostName(t *testing.T) {
 	}
 }
 
-func TestTryWriteLeavesAPermanentErrorToWriteBuffers(t *testing.T) {
+func TestTryWriteLeavesAnEncryptionErrorToWriteBuffers(t *testing.T) {
 	network := newTLSNetwork()
 	conn, err := network.Dial(listen(t, network, "127.0.0.1", func(conn Conn) { _, _ = io.ReadAll(conn) }), time.Minute)
 	if err != nil {
@@ -98,9 +98,8 @@ func TestTryWriteLeavesAPermanentErrorToWriteBuffers(t *testing.T) {
 	}
 	defer conn.Close()
 	encrypted, buffers := conn.(*tlsConn), [][]byte{[]byte("ACGT")}
-	// A failed write may have sent a part of a record, so no later one may succeed.
-	if conn.SetWriteDeadline(time.Unix(1, 0)) != nil || conn.WriteBuffers(buffers) == nil || conn.SetWriteDeadline(time.Time{}) != nil {
-		t.Fatal("a write after its deadline succeeded, expected an error")
+	if err := encrypted.CloseWrite(); err != nil {
+		t.Fatal(err)
 	}
 	if actual, _ := encrypted.TryWrite(buffers); actual != 0 || conn.WriteBuffers(buffers) == nil {
 		t.Errorf("TryWrite = %d, expected 0 and then an error from WriteBuffers", actual)

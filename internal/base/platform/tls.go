@@ -33,7 +33,7 @@ func NewClientNetwork(config *tls.Config) Network {
 func (t TLS) Listen(address string) (Listener, error) {
 	config := t.Server()
 	config.GetConfigForClient = newHandshakeQueue(runtime.GOMAXPROCS(0)).admit
-	return listenTCP(address, func(conn *tcpConn) Conn { return newTLSConn(conn, false, config) })
+	return listenTCP(address, func(conn *tcpConn) Conn { return newTLSConn(conn, tls.Server, config) })
 }
 
 // Dial implements Network. The handshake has a timeout of its own, which a slow link extends.
@@ -55,7 +55,7 @@ func (t TLS) connect(ctx context.Context, d dialer, address string) (Conn, error
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dialer has parsed it.
 	}
-	conn := newTLSConn(socket, true, config)
+	conn := newTLSConn(socket, tls.Client, config)
 	if err := conn.completeHandshake(ctx); err != nil {
 		_ = conn.Close()
 		return nil, err
@@ -104,8 +104,10 @@ func IsCertificateError(err error) bool {
 
 // PeerCertificate returns the verified certificate of conn's peer, or nil.
 func PeerCertificate(conn Conn) *x509.Certificate {
-	if encrypted, ok := conn.(*tlsConn); ok && encrypted.isEstablished.Load() {
-		return encrypted.peerCertificate
+	if encrypted, ok := conn.(*tlsConn); ok {
+		if chains := encrypted.ConnectionState().VerifiedChains; len(chains) > 0 {
+			return chains[0][0]
+		}
 	}
 	return nil
 }
