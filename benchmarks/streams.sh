@@ -92,6 +92,7 @@ run_case spool measure_spool
 run_case resume measure_resume
 for fault in pause kill slow; do
   run_case "$fault-head" measure_fault "${fault}_server" 0
+  run_case "$fault-middle" measure_fault "${fault}_server" 1
   run_case "$fault-tail" measure_fault "${fault}_server" 2
 done
 if [[ -n ${PYTHON:-} ]]; then

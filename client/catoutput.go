@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/assembly"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
@@ -60,6 +61,8 @@ type catOutput struct {
 	sizeBytes, limitBytes uint64
 	// isSpread is true for a backlog of several batches, which all members serve. New blobs are visible at the tail first.
 	isSpread bool
+	// isLive is true once a follower is current.
+	isLive bool
 	// held has fetched records that wait for the rest of a frame.
 	held heldFrame
 	// frame has the earlier parts of a frame that is returned whole.
@@ -173,12 +176,15 @@ func (o *catOutput) close() {
 
 func (o *catOutput) submitBatch() error {
 	c := o.client
-	records, batchBytes, isSpread := o.batch, int(o.sizeBytes), o.isSpread
+	records, batchBytes, isSpread, isLive := o.batch, int(o.sizeBytes), o.isSpread, o.isLive
 	o.batch = nil
 	o.sizeBytes = 0
 	o.pendingSizes = append(o.pendingSizes, max(batchBytes, int(o.limitBytes)))
 	o.limitBytes = o.selectLimit()
 	err := o.batches.submit(func(ctx context.Context) (batch fetchedBatch, err error) {
+		if isLive {
+			ctx = placement.WithLiveReads(ctx)
+		}
 		read := func() (err error) {
 			batch, err = c.readBatch(ctx, records, isSpread)
 			if errors.Is(err, ErrDataLost) {

@@ -52,6 +52,7 @@ type follower struct {
 func (r *prefixReader) followChains(ctx context.Context) error {
 	f := &follower{prefixReader: r}
 	r.scanner.isolatesChains = true
+	r.output.isLive = true
 	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, &r.settings.outages, r.signal)
 	f.subscription.onUnsupported = f.requestScan
 	defer f.close()

@@ -36,20 +36,23 @@ func (r *chainReaders) update(epoch uint64, action func(*placement.MemberSelecto
 	}
 }
 
-// memberRead asks the members before the tail, one at a time and once per epoch. The
-// exchange's own attempts go to the tail. Whichever answers first ends the request.
+// memberRead asks the members before the tail, once per epoch. It waits for one at a time, unless the tail
+// cannot answer. The exchange's own attempts go to the tail. Whichever answers first ends the request.
 type memberRead struct {
-	call pooledCall
-	// rank belongs to call.
+	// calls is indexed by the rank minus 1.
+	calls [placement.ReaderCount - 1]pooledCall
+	// rank belongs to the latest call.
 	rank  int
 	epoch uint64
 	// isTried is indexed by rank.
 	isTried [placement.ReaderCount]bool
-	// tailDelay is positive while call precedes the first attempt at the tail, which follows once call is that late.
+	// tailDelay is positive while a call precedes the first attempt at the tail, which follows once that call is that late.
 	tailDelay time.Duration
-	// tailStartBytes is placement.TailRead.StartBytes.
-	tailStartBytes uint64
+	// tailStartBytes and preferredStartBytes are placement.PendingRead.StartBytes for the tail and for the call that precedes it.
+	tailStartBytes, preferredStartBytes uint64
 }
+
+func (m *memberRead) getCall(rank int) *pooledCall { return &m.calls[rank-1] }
 
 func isServedByMembers(requestType protocol.Type) bool {
 	return requestType == protocol.TypeRead || requestType == protocol.TypeIndex || requestType == protocol.TypeList || requestType == protocol.TypeOccupancy
@@ -59,10 +62,12 @@ func (e *exchange) classifyRead() placement.ReadClass {
 	switch requestType, _, _ := e.request.describe(); {
 	case requestType != protocol.TypeRead:
 		return placement.Listing
-	case e.sizeBytes > maxSmallReadBytes || e.findStripeNumber() != 0:
-		return placement.LargeRead
+	case e.sizeBytes <= maxSmallReadBytes && e.findStripeNumber() == 0:
+		return placement.SmallRead
+	case placement.IsLive(e.operation.ctx):
+		return placement.LiveRead
 	}
-	return placement.SmallRead
+	return placement.LargeRead
 }
 
 func (e *exchange) findStripeNumber() uint64 {
@@ -81,10 +86,13 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 	if projection == nil || !isServedByMembers(requestType) {
 		return wakeTime, false
 	}
-	if m.call.Call != nil && (m.call.IsDone() || e.isDone) {
-		e.finishMemberRead(now)
+	for index, call := range m.calls {
+		if call.Call != nil && call.IsDone() && !e.isDone {
+			e.finishMemberRead(index+1, now)
+		}
 	}
 	if e.isDone {
+		e.recordMemberLosses(now)
 		return now, true
 	}
 	if m.epoch != projection.Epoch {
@@ -94,16 +102,28 @@ func (e *exchange) readFromMembers(now time.Time) (wakeTime time.Time, isTailDef
 			e.askPreferredMember(projection, now)
 		}
 	}
-	if m.call.Call == nil {
-		return earlierTime(wakeTime, e.askNextMember(projection, now)), false
-	}
 	if m.tailDelay > 0 {
-		if lateTime := e.findLateTime(m.call, m.rank, m.tailDelay, now); now.Before(lateTime) {
-			return lateTime, true
+		if hedgeTime := e.findHedgeTime(*m.getCall(m.rank), m.rank, m.preferredStartBytes, m.tailDelay, now); now.Before(hedgeTime) {
+			return hedgeTime, true
 		}
 		m.tailDelay = 0
 	}
-	return wakeTime, false
+	return e.askNextMember(projection, now), false
+}
+
+// findHedgeTime is findLateTime, except that a large read is also late once another member has overtaken it. The result may be only the time of the next check.
+func (e *exchange) findHedgeTime(call pooledCall, rank int, startBytes uint64, delay time.Duration, now time.Time) time.Time {
+	lateTime := e.findLateTime(call, rank, delay, now)
+	if !now.Before(lateTime) || now.Before(call.sendTime.Add(delay)) || !e.classifyRead().IsLarge() {
+		return lateTime
+	}
+	read := placement.PendingRead{Rank: rank, SizeBytes: e.sizeBytes, SendTime: call.sendTime, StartBytes: startBytes}
+	e.chain.readers.update(e.memberRead.epoch, func(selector *placement.MemberSelector) {
+		if selector.Large.ReviewRead(read, now) {
+			lateTime = now
+		}
+	})
+	return earlierTime(lateTime, now.Add(recheckInterval))
 }
 
 // findLateTime returns when call to the member at rank will have waited for delay, unless it makes progress. A large read waits
@@ -113,7 +133,7 @@ func (e *exchange) findLateTime(call pooledCall, rank int, delay time.Duration, 
 	if now.Before(lateTime) {
 		return lateTime
 	}
-	if class := e.classifyRead(); class != placement.LargeRead {
+	if class := e.classifyRead(); !class.IsLarge() {
 		e.chain.readers.update(e.memberRead.epoch, func(selector *placement.MemberSelector) {
 			lateTime = laterTime(lateTime, selector.EstimateQueueEnd(class, rank, call.sendTime))
 		})
@@ -138,8 +158,9 @@ func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.T
 	read := placement.Read{Class: e.classifyRead(), MemberCount: countReaders(projection), StripeNumber: e.findStripeNumber()}
 	rank := 0
 	e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) {
-		e.memberRead.tailStartBytes = selector.Large.CountTailBytes()
+		e.memberRead.tailStartBytes = selector.Large.CountResponseBytes(0)
 		if rank = selector.SelectRank(e.operation.ctx, read, now); rank > 0 {
+			e.memberRead.preferredStartBytes = selector.Large.CountResponseBytes(rank)
 			// A pause of either member has raised its latency, which must not lengthen the next wait.
 			e.memberRead.tailDelay = min(selector.SelectHedgeDelay(read.Class, 0), selector.SelectHedgeDelay(read.Class, rank))
 		}
@@ -149,40 +170,34 @@ func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.T
 	}
 }
 
-// askNextMember asks a member that was not tried if the tail has failed, or is silent or late. Otherwise it returns when the tail will be late.
+// askNextMember asks a member that was not tried if the tail has failed, or is silent or late. While the previous
+// member has the request, that must be late, and the tail silent or failed. It returns the time by which it must be called again.
 func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) (wakeTime time.Time) {
-	rank, wakeTime := 1, noWakeTime
-	if e.epoch != projection.Epoch {
-		return wakeTime
-	}
-	for rank < countReaders(projection) && e.memberRead.isTried[rank] {
+	m, rank := &e.memberRead, 1
+	for rank < countReaders(projection) && m.isTried[rank] {
 		rank++
 	}
-	if rank >= countReaders(projection) {
-		return wakeTime
+	if e.epoch != projection.Epoch || rank >= countReaders(projection) {
+		return noWakeTime
 	}
-	isDue := e.suspicion.isSilent || e.err != nil && !e.isLocalError && !e.isInFlight()
-	if !isDue && e.isInFlight() {
-		delay := maxWait
-		e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) { delay = selector.SelectHedgeDelay(e.classifyRead(), rank) })
-		wakeTime = e.findLateTime(e.call, 0, delay, now)
-		isDue = !now.Before(wakeTime)
-		if !isDue && !now.Before(e.call.sendTime.Add(delay)) && e.classifyRead() == placement.LargeRead {
-			isDue, wakeTime = e.isTailOvertaken(now), earlierTime(wakeTime, now.Add(recheckInterval))
-		}
+	delay := maxWait
+	e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) { delay = selector.SelectHedgeDelay(e.classifyRead(), rank) })
+	hasTailFailed := e.suspicion.isSilent || e.err != nil && !e.isLocalError && !e.isInFlight()
+	hasMemberCall := m.rank > 0 && m.getCall(m.rank).Call != nil
+	switch {
+	case hasTailFailed && hasMemberCall:
+		wakeTime = e.findLateTime(*m.getCall(m.rank), m.rank, delay, now)
+	case hasTailFailed:
+	case hasMemberCall || !e.isInFlight():
+		return noWakeTime
+	default:
+		wakeTime = e.findHedgeTime(e.call, 0, m.tailStartBytes, delay, now)
 	}
-	if !isDue {
+	if now.Before(wakeTime) {
 		return wakeTime
 	}
 	e.askMember(projection, rank)
-	return noWakeTime
-}
-
-// isTailOvertaken is for a large read that is overdue, although the tail's connection carries data.
-func (e *exchange) isTailOvertaken(now time.Time) (isOvertaken bool) {
-	read := placement.TailRead{SizeBytes: e.sizeBytes, SendTime: e.call.sendTime, StartBytes: e.memberRead.tailStartBytes}
-	e.chain.readers.update(e.epoch, func(selector *placement.MemberSelector) { isOvertaken = selector.Large.ReviewTailRead(read, now) })
-	return isOvertaken
+	return now.Add(delay)
 }
 
 func (e *exchange) askMember(projection *cluster.Projection, rank int) {
@@ -190,21 +205,28 @@ func (e *exchange) askMember(projection *cluster.Projection, rank int) {
 	m.rank, m.isTried[rank] = rank, true
 	requestType, _, _ := e.request.describe()
 	member := projection.Members[projection.FindMember(projection.Tail().Name)-rank]
-	m.call = o.client.pool.startTagged(admission.ExtractTag(o.ctx), member.Address, requestType, e.request.encode(projection.ID(), false), nil, o.signal)
+	*m.getCall(rank) = o.client.pool.startTagged(admission.ExtractTag(o.ctx), member.Address, requestType, e.request.encode(projection.ID(), false), nil, o.signal)
 }
 
-// finishMemberRead ends the call to a member, which has a result unless the tail has decided the request.
-func (e *exchange) finishMemberRead(now time.Time) {
-	m, c := &e.memberRead, e.operation.client
-	class, waitTime := e.classifyRead(), now.Sub(m.call.sendTime)
-	m.tailDelay = 0
-	if e.isDone {
-		e.chain.readers.update(m.epoch, func(selector *placement.MemberSelector) { selector.ObserveLoss(class, m.rank, waitTime, now) })
-		e.cancelMemberRead()
-		return
+// recordMemberLosses follows the answer that has decided the request.
+func (e *exchange) recordMemberLosses(now time.Time) {
+	for index, call := range e.memberRead.calls {
+		if call.Call != nil {
+			e.chain.readers.update(e.memberRead.epoch, func(selector *placement.MemberSelector) {
+				selector.ObserveLoss(e.classifyRead(), index+1, now.Sub(call.sendTime), now)
+			})
+		}
 	}
-	body, err := c.pool.finish(m.call, regularIdleTimeout)
-	m.call = pooledCall{}
+}
+
+// finishMemberRead ends the call to the member at rank, which has a result.
+func (e *exchange) finishMemberRead(rank int, now time.Time) {
+	m, c := &e.memberRead, e.operation.client
+	call := m.getCall(rank)
+	class, waitTime := e.classifyRead(), now.Sub(call.sendTime)
+	m.tailDelay = 0
+	body, err := c.pool.finish(*call, regularIdleTimeout)
+	*call = pooledCall{}
 	if err == nil {
 		err = e.request.accept(body)
 	}
@@ -219,10 +241,10 @@ func (e *exchange) finishMemberRead(now time.Time) {
 	}
 	e.chain.readers.update(m.epoch, func(selector *placement.MemberSelector) {
 		if !e.isDone {
-			selector.ObserveFailure(class, m.rank, now)
+			selector.ObserveFailure(class, rank, now)
 			return
 		}
-		selector.ObserveResponse(class, m.rank, e.sizeBytes, waitTime, now)
+		selector.ObserveResponse(class, rank, e.sizeBytes, waitTime, now)
 		if e.isInFlight() {
 			selector.ObserveLoss(class, 0, now.Sub(e.call.sendTime), now)
 		}
@@ -241,18 +263,25 @@ func (e *exchange) recordTailLatency(latency time.Duration, now time.Time) {
 
 // creditMemberTransfer keeps the time in which a member's connection carries data from counting against Config.Timeout.
 func (e *exchange) creditMemberTransfer() {
-	if call := e.memberRead.call; call.Call != nil && e.sizeBytes > maxSmallReadBytes {
-		e.progress.member = max(e.progress.member, call.MeasureActivity().LastProgress.Sub(call.sendTime))
+	for _, call := range e.memberRead.calls {
+		if call.Call != nil && e.sizeBytes > maxSmallReadBytes {
+			e.progress.member = max(e.progress.member, call.MeasureActivity().LastProgress.Sub(call.sendTime))
+		}
 	}
 }
 
 func (e *exchange) cancelMemberRead() {
-	m := &e.memberRead
-	if m.call.Call == nil {
-		return
+	for index := range e.memberRead.calls {
+		e.operation.client.pool.abandonCall(&e.memberRead.calls[index])
 	}
-	m.call.Cancel()
-	body, _ := e.operation.client.pool.finish(m.call, regularIdleTimeout)
-	body.Release()
-	m.call = pooledCall{}
+}
+
+// abandonCall cancels and clears *call, unless that is zero.
+func (p *connectionPool) abandonCall(call *pooledCall) {
+	if call.Call != nil {
+		call.Cancel()
+		body, _ := p.finish(*call, regularIdleTimeout)
+		body.Release()
+		*call = pooledCall{}
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -19,6 +20,9 @@ import (
 const (
 	// watchedMemberCount members hold a request each, so that no probe is needed to notice that one has failed.
 	watchedMemberCount = 2
+	// The head gets one too once neither has answered for headWatchDelay, since the client may reach only that member.
+	// So the head, which is the busiest server, sends no answers for a busy prefix.
+	headWatchDelay = 250 * time.Millisecond
 	// watchTimeout ends a request that a running server would have answered.
 	watchTimeout = protocol.WatchHoldTime + 5*time.Second
 	// outageRetryDelay separates two operations of a subscription, each of which has its own retries.
@@ -134,7 +138,7 @@ func (r *outageReporter) repeat(ctx context.Context, c *Client, operation func()
 	}
 }
 
-// chainWatch asks the tail and the member before it, and delivers whichever answer comes first.
+// chainWatch asks the tail and the members before it, and delivers whichever answer comes first.
 type chainWatch struct {
 	*subscription
 	chain   *chainView
@@ -147,7 +151,9 @@ type chainWatch struct {
 	// outageStart is zero unless every member has failed since the last response, or none is known.
 	outageStart time.Time
 	// members is indexed by the distance from the tail.
-	members [watchedMemberCount]memberWatch
+	members [placement.ReaderCount]memberWatch
+	// answerTime is that of the last response of the first watchedMemberCount members, or of the start.
+	answerTime time.Time
 }
 
 // memberWatch is the request at one member.
@@ -164,17 +170,17 @@ type memberWatch struct {
 // run returns only an error.
 func (w *chainWatch) run() error {
 	c := w.client
-	w.quietStart = w.cursor
+	w.quietStart, w.answerTime = w.cursor, c.runtime.Now()
 	defer w.chain.poller.unwatch(w.signal)
 	for index := range w.members {
-		defer w.abandonCall(&w.members[index])
+		defer c.pool.abandonCall(&w.members[index].call)
 	}
 	for {
 		if err := w.checkFailure(); err != nil {
 			return err
 		}
 		for index := range w.members {
-			if err := w.collectResponse(&w.members[index]); err != nil {
+			if err := w.collectResponse(index); err != nil {
 				return err
 			}
 		}
@@ -235,11 +241,15 @@ func (w *chainWatch) sendRequests(projection *cluster.Projection, now time.Time)
 	if projection == nil {
 		return now.Add(maxWait)
 	}
-	for rank := range min(countReaders(projection), watchedMemberCount) {
+	for rank := range countReaders(projection) {
 		m := &w.members[rank]
 		if m.epoch != projection.ID() {
-			w.abandonCall(m)
+			w.client.pool.abandonCall(&m.call)
 			*m = memberWatch{epoch: projection.ID()}
+		}
+		if delay := headWatchDelay - now.Sub(w.answerTime).Abs(); m.call.Call == nil && rank >= watchedMemberCount && delay > 0 {
+			wakeTime = earlierTime(wakeTime, now.Add(delay))
+			continue
 		}
 		if m.call.Call == nil && now.Before(m.retryTime) && m.retryTime.Sub(now) <= 2*maxBackoff {
 			wakeTime = earlierTime(wakeTime, m.retryTime)
@@ -256,18 +266,9 @@ func (w *chainWatch) sendRequests(projection *cluster.Projection, now time.Time)
 	return wakeTime
 }
 
-func (w *chainWatch) abandonCall(m *memberWatch) {
-	if m.call.Call != nil {
-		m.call.Cancel()
-		body, _ := w.client.pool.finish(m.call, regularIdleTimeout)
-		body.Release()
-		m.call = pooledCall{}
-	}
-}
-
-// collectResponse ends the request of m if it has a result or is overdue.
-func (w *chainWatch) collectResponse(m *memberWatch) error {
-	c := w.client
+// collectResponse ends the request at rank if it has a result or is overdue.
+func (w *chainWatch) collectResponse(rank int) error {
+	c, m := w.client, &w.members[rank]
 	if m.call.Call == nil || !m.call.IsDone() && c.runtime.Now().Sub(m.call.sendTime).Abs() < watchTimeout {
 		return nil
 	}
@@ -282,6 +283,9 @@ func (w *chainWatch) collectResponse(m *memberWatch) error {
 		return w.recordFailure(m, classifyError(err))
 	}
 	m.backoff, w.outageStart = 0, time.Time{}
+	if rank < watchedMemberCount {
+		w.answerTime = c.runtime.Now()
+	}
 	update.interval = protocol.LogInterval{Start: w.cursor, End: protocol.LogCursor{Log: m.epoch, Offset: update.EndOffset}}
 	// The other member may have delivered some of these records. This one is then asked for the rest.
 	if m.after.Compare(w.quietStart) < 0 || update.interval.End.Compare(w.cursor) <= 0 {

@@ -53,16 +53,16 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/current.go", "return err == nil && slices", "return false && err == nil && slices"},
 	}},
 	{"R7", "Reads stay at a slow tail", nameScript("TestR7ClientReadsWhileTheTailIsSlow"), []edit{
-		{"../client/memberread.go", "isDue = !now.Before(wakeTime)", "wakeTime = now.Add(maxWait)"},
+		{"../client/memberread.go", "wakeTime = e.findHedgeTime(e.call, 0, m.tailStartBytes, delay, now)", "wakeTime = now.Add(maxWait)"},
 	}},
 	{"R7", "A large read stays at a tail that holds it", nameScript("TestR7LargeReadLeavesATailThatHoldsIt"), []edit{
-		{"../client/memberread.go", "if !isDue && e.isInFlight() {", "if !isDue && e.isInFlight() && e.sizeBytes <= maxSmallReadBytes {"},
+		{"../client/memberread.go", "case hasMemberCall || !e.isInFlight():", "case hasMemberCall || !e.isInFlight() || e.sizeBytes > maxSmallReadBytes:"},
 	}},
 	{"R7", "A large read waits for a trickle from the tail", nameScript("TestR7LargeReadLeavesATailThatAnotherMemberHasOvertaken"), []edit{
-		{"client/placement/largereader.go", "return s.memberTime.After(", "return false && s.memberTime.After("},
+		{"client/placement/largereader.go", "if rank != read.Rank &&", "if false && rank != read.Rank &&"},
 	}},
 	{"R7", "A large read is repeated during its transfer", nameScript("TestR7LargeReadsOnSlowLinksAreTransferredOnce"), []edit{
-		{"../client/memberread.go", "class != placement.LargeRead {", "true {"},
+		{"../client/memberread.go", "!class.IsLarge() {", "true {"},
 	}},
 	{"R18", "Queued reads are hedged", testID{"client", "TestQueuedReadsGetNoHedge"}, []edit{
 		{"client/placement/member.go", "s.lastResponses[class][rank] = response{now, latency}", ""},

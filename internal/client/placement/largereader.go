@@ -6,6 +6,9 @@ import "time"
 const (
 	// A large read leaves a member that needs over minLargeHedgeDelay, and hedgeMultiple times as long as another.
 	minLargeHedgeDelay = 500 * time.Millisecond
+	// minLiveHedgeDelay replaces that for a LiveRead, which needs no disk. A follower has only a few pieces in flight,
+	// so a member that needs 0.3 s for each would limit its rate, and its lag would grow without bound.
+	minLiveHedgeDelay = 100 * time.Millisecond
 	// Such a member is tried again after avoidanceMultiple times its latency, which bounds the share of time that the trials take.
 	avoidanceMultiple  = 8
 	maxReaderAvoidance = 30 * time.Second
@@ -19,39 +22,39 @@ type LargeReaderSelector struct {
 	// latencies has a moving mean by rank, or zero for a member that was not measured.
 	latencies    [ReaderCount]time.Duration
 	observeTimes [ReaderCount]time.Time
-	// tailBytes is the sum of the tail's responses.
-	tailBytes uint64
-	// memberRate, in bytes per second, is that of the latest response of another member, which came at memberTime.
-	memberRate float64
-	memberTime time.Time
+	// responseBytes has the sum of each member's responses.
+	responseBytes [ReaderCount]uint64
+	// lastRates, in bytes per second, has that of each member's latest response, which came at responseTimes.
+	lastRates     [ReaderCount]float64
+	responseTimes [ReaderCount]time.Time
 }
 
 // Select returns preferredRank, unless that member was recently far slower than another one, or than an unmeasured one may be.
-func (s *LargeReaderSelector) Select(preferredRank, memberCount int, now time.Time) (rank int) {
+func (s *LargeReaderSelector) Select(class ReadClass, preferredRank, memberCount int, now time.Time) (rank int) {
 	for other, latency := range s.latencies[:memberCount] {
 		if latency < s.latencies[rank] {
 			rank = other
 		}
 	}
 	latency := s.latencies[preferredRank]
-	if latency < s.SelectHedgeDelay(rank) || now.Sub(s.observeTimes[preferredRank]).Abs() > min(avoidanceMultiple*latency, maxReaderAvoidance) {
+	if latency < s.SelectHedgeDelay(class, rank) || now.Sub(s.observeTimes[preferredRank]).Abs() > min(avoidanceMultiple*latency, maxReaderAvoidance) {
 		return preferredRank
 	}
 	return rank
 }
 
 // SelectHedgeDelay returns how long a read waits without any data from another member before it also asks the one at rank.
-func (s *LargeReaderSelector) SelectHedgeDelay(rank int) time.Duration {
+func (s *LargeReaderSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
+	if class == LiveRead {
+		return max(minLiveHedgeDelay, hedgeMultiple*s.latencies[rank])
+	}
 	return max(minLargeHedgeDelay, hedgeMultiple*s.latencies[rank])
 }
 
 // ObserveResponse records the latency of an answer.
 func (s *LargeReaderSelector) ObserveResponse(rank, sizeBytes int, latency time.Duration, now time.Time) {
-	if rank == 0 {
-		s.tailBytes += uint64(sizeBytes)
-	} else {
-		s.memberRate, s.memberTime = float64(sizeBytes)/max(latency, time.Microsecond).Seconds(), now
-	}
+	s.responseBytes[rank] += uint64(sizeBytes)
+	s.lastRates[rank], s.responseTimes[rank] = float64(sizeBytes)/max(latency, time.Microsecond).Seconds(), now
 	s.observeTimes[rank] = now
 	if mean := &s.latencies[rank]; *mean == 0 || latency < *mean/8 {
 		*mean = latency
@@ -60,24 +63,29 @@ func (s *LargeReaderSelector) ObserveResponse(rank, sizeBytes int, latency time.
 	}
 }
 
-// TailRead is a large read that waits for the tail.
-type TailRead struct {
-	SizeBytes int
-	SendTime  time.Time
-	// StartBytes is a result of CountTailBytes from before SendTime.
+// PendingRead is a large read that waits for the member at Rank.
+type PendingRead struct {
+	Rank, SizeBytes int
+	SendTime        time.Time
+	// StartBytes is a result of CountResponseBytes from before SendTime.
 	StartBytes uint64
 }
 
-// CountTailBytes returns the sum of the tail's responses.
-func (s *LargeReaderSelector) CountTailBytes() uint64 { return s.tailBytes }
+// CountResponseBytes returns the sum of the responses of the member at rank.
+func (s *LargeReaderSelector) CountResponseBytes(rank int) uint64 { return s.responseBytes[rank] }
 
-// ReviewTailRead records how long read has waited, so that later ones avoid the tail. It reports whether another member has
-// meanwhile delivered far faster than the tail can have. The client's link is then not the cause, and has room for a second transfer.
-func (s *LargeReaderSelector) ReviewTailRead(read TailRead, now time.Time) (isOvertaken bool) {
+// ReviewRead records how long read has waited, so that later ones avoid its member. It reports whether another member has
+// meanwhile delivered far faster than that one can have. The client's link is then not the cause, and has room for a second transfer.
+func (s *LargeReaderSelector) ReviewRead(read PendingRead, now time.Time) (isOvertaken bool) {
 	waitTime := now.Sub(read.SendTime)
-	s.ObserveLoss(0, waitTime, now)
-	maxTailRate := float64(s.tailBytes-read.StartBytes+uint64(read.SizeBytes)) / waitTime.Seconds()
-	return s.memberTime.After(read.SendTime) && s.memberRate > overtakingMultiple*maxTailRate
+	s.ObserveLoss(read.Rank, waitTime, now)
+	maxRate := float64(s.responseBytes[read.Rank]-read.StartBytes+uint64(read.SizeBytes)) / waitTime.Seconds()
+	for rank, rate := range s.lastRates {
+		if rank != read.Rank && s.responseTimes[rank].After(read.SendTime) && rate > overtakingMultiple*maxRate {
+			return true
+		}
+	}
+	return false
 }
 
 // ObserveLoss records that the member at rank had not answered after waitTime, when another one did.

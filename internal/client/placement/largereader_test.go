@@ -23,7 +23,7 @@ func TestLargeReadsLeaveOnlyAFarSlowerMemberAndReturn(t *testing.T) {
 		for rank, latency := range testCase.latencies {
 			s.ObserveResponse(rank, 1<<20, latency, now)
 		}
-		if actual := s.Select(0, ReaderCount, now.Add(testCase.age)); actual != testCase.expectedRank {
+		if actual := s.Select(LargeRead, 0, ReaderCount, now.Add(testCase.age)); actual != testCase.expectedRank {
 			t.Errorf("%s: rank = %d, expected %d", name, actual, testCase.expectedRank)
 		}
 	}
@@ -41,12 +41,14 @@ func TestTailIsOvertakenOnlyByAFarFasterConnection(t *testing.T) {
 		"a queue on a shared link":        {10, 100 * time.Millisecond, time.Second / 2, false},
 		"a response from before the read": {0, 10 * time.Millisecond, -time.Second, false},
 	} {
-		var s LargeReaderSelector
-		read := TailRead{SizeBytes: pieceBytes, SendTime: sendTime, StartBytes: s.CountTailBytes()}
-		s.ObserveResponse(0, testCase.tailPieceCount*pieceBytes, time.Second, sendTime)
-		s.ObserveResponse(1, pieceBytes, testCase.memberLatency, sendTime.Add(testCase.responseTime))
-		if actual := s.ReviewTailRead(read, sendTime.Add(time.Second)); actual != testCase.expected {
-			t.Errorf("%s: isOvertaken = %t, expected %t", name, actual, testCase.expected)
+		for rank := range ReaderCount {
+			var s LargeReaderSelector
+			read := PendingRead{Rank: rank, SizeBytes: pieceBytes, SendTime: sendTime, StartBytes: s.CountResponseBytes(rank)}
+			s.ObserveResponse(rank, testCase.tailPieceCount*pieceBytes, time.Second, sendTime)
+			s.ObserveResponse((rank+1)%ReaderCount, pieceBytes, testCase.memberLatency, sendTime.Add(testCase.responseTime))
+			if actual := s.ReviewRead(read, sendTime.Add(time.Second)); actual != testCase.expected {
+				t.Errorf("%s at rank %d: isOvertaken = %t, expected %t", name, rank, actual, testCase.expected)
+			}
 		}
 	}
 }

@@ -15,7 +15,12 @@ const (
 	Listing
 	// LargeRead has a latency that depends on the links too.
 	LargeRead
+	// LiveRead is a follower's LargeRead of bytes that have just been written.
+	LiveRead
 )
+
+// IsLarge reports whether c is LargeRead or LiveRead.
+func (c ReadClass) IsLarge() bool { return c >= LargeRead }
 
 // Read describes a request that any of MemberCount members can answer.
 type Read struct {
@@ -32,7 +37,7 @@ type MemberSelector struct {
 	small ReaderSelector
 	Large LargeReaderSelector
 	// lastResponses is indexed by class and rank.
-	lastResponses [LargeRead + 1][ReaderCount]response
+	lastResponses [LiveRead + 1][ReaderCount]response
 }
 
 type response struct {
@@ -48,21 +53,31 @@ func WithReader(ctx context.Context, number int) context.Context {
 	return context.WithValue(ctx, readerKey{}, number)
 }
 
+type liveKey struct{}
+
+// WithLiveReads makes each large read of ctx a LiveRead.
+func WithLiveReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, liveKey{}, true)
+}
+
+// IsLive reports whether ctx derives from a result of WithLiveReads.
+func IsLive(ctx context.Context) bool { return ctx.Value(liveKey{}) != nil }
+
 // SelectRank returns the member that gets read first.
 func (s *MemberSelector) SelectRank(ctx context.Context, read Read, now time.Time) (rank int) {
 	if number, isSet := ctx.Value(readerKey{}).(int); isSet {
 		return number % read.MemberCount
 	}
-	if read.Class != LargeRead {
+	if !read.Class.IsLarge() {
 		return s.small.Select(read.MemberCount)
 	}
-	return s.Large.Select(int(read.StripeNumber%uint64(read.MemberCount)), read.MemberCount, now)
+	return s.Large.Select(read.Class, int(read.StripeNumber%uint64(read.MemberCount)), read.MemberCount, now)
 }
 
 // SelectHedgeDelay returns how long a request waits for another member before it also asks the one at rank.
 func (s *MemberSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
-	if class == LargeRead {
-		return s.Large.SelectHedgeDelay(rank)
+	if class.IsLarge() {
+		return s.Large.SelectHedgeDelay(class, rank)
 	}
 	return s.small.SelectHedgeDelay(rank, class == SmallRead)
 }
@@ -85,7 +100,7 @@ func (s *MemberSelector) ObserveResponse(class ReadClass, rank, sizeBytes int, l
 	switch class {
 	case SmallRead:
 		s.small.ObserveResponse(rank, latency)
-	case LargeRead:
+	case LargeRead, LiveRead:
 		s.Large.ObserveResponse(rank, sizeBytes, latency, now)
 	case Listing:
 	}
@@ -93,7 +108,7 @@ func (s *MemberSelector) ObserveResponse(class ReadClass, rank, sizeBytes int, l
 
 // ObserveLoss records that the member at rank had not answered after waitTime, when another one did.
 func (s *MemberSelector) ObserveLoss(class ReadClass, rank int, waitTime time.Duration, now time.Time) {
-	if class == LargeRead {
+	if class.IsLarge() {
 		s.Large.ObserveLoss(rank, waitTime, now)
 	} else {
 		s.small.ObserveLoss(rank, waitTime)
@@ -102,7 +117,7 @@ func (s *MemberSelector) ObserveLoss(class ReadClass, rank int, waitTime time.Du
 
 // ObserveFailure records that the member at rank could not answer.
 func (s *MemberSelector) ObserveFailure(class ReadClass, rank int, now time.Time) {
-	if class == LargeRead {
+	if class.IsLarge() {
 		s.Large.ObserveFailure(rank, now)
 	} else {
 		s.small.ObserveFailure(rank)
