@@ -173,15 +173,17 @@ func (e *exchange) askPreferredMember(projection *cluster.Projection, now time.T
 // askNextMember asks a member that was not tried if the tail has failed, or is silent or late. While the previous
 // member has the request, that must be late, and the tail silent or failed. It returns the time by which it must be called again.
 func (e *exchange) askNextMember(projection *cluster.Projection, now time.Time) (wakeTime time.Time) {
-	m, rank := &e.memberRead, 1
-	for rank < countReaders(projection) && m.isTried[rank] {
-		rank++
-	}
-	if e.epoch != projection.Epoch || rank >= countReaders(projection) {
+	m, rank, delay := &e.memberRead, 0, maxWait
+	if e.epoch != projection.Epoch {
 		return noWakeTime
 	}
-	delay := maxWait
-	e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) { delay = selector.SelectHedgeDelay(e.classifyRead(), rank) })
+	e.chain.readers.update(projection.Epoch, func(selector *placement.MemberSelector) {
+		rank = selector.SelectFallback(e.classifyRead(), m.isTried[:countReaders(projection)])
+		delay = selector.SelectHedgeDelay(e.classifyRead(), rank)
+	})
+	if rank == 0 {
+		return noWakeTime
+	}
 	hasTailFailed := e.suspicion.isSilent || e.err != nil && !e.isLocalError && !e.isInFlight()
 	hasMemberCall := m.rank > 0 && m.getCall(m.rank).Call != nil
 	switch {

@@ -121,6 +121,9 @@ var _ = registerMutants([]mutant{
 	{"R30", "A lost first part passes the gap of another writer", testID{"internal/client/assembly", "TestOrphanPassesNoGapOfAnotherWriter"}, []edit{
 		{"client/assembly/orphan.go", "if part.UnixNanos < unixNanos {", "if part.UnixNanos < unixNanos {\nw.receiptCount = max(w.receiptCount, part.Request.Sequence)"},
 	}},
+	{"R30", "A lost first part strands the frames of the previous run", nameWriterTest("TestIntactFramesOutlastTheFirstPartsOfLaterRuns"), []edit{
+		{"client/assembly/assembler.go", "a.linkOrphan(w)", ""},
+	}},
 	{"R30", "A split frame is begun before its loss is known", testID{"client", "TestAllowIncompleteOmitsASplitFrameThatIsNotHeld"}, []edit{
 		{"../client/catoutput.go", "range group.Parts[1:] {", "range group.Parts[:0] {"},
 	}},

@@ -91,5 +91,12 @@ func TestR33FollowerNeedsOnlyOneReachableMember(t *testing.T) {
 			f.expectCurrentWithin(time.Second)
 			s.sleep(observationDuration / 2)
 		}
+		// The first frame of another writer takes several listings.
+		var err error
+		f.stream, err = s.newClient().OpenStream(context.Background(), "followed", client.StreamConfig{})
+		s.requireNoError(err)
+		f.frameCount = 0
+		f.writeFrame(1)
+		f.expectCurrentWithin(time.Second)
 	})
 }

@@ -45,10 +45,14 @@ func (s *LargeReaderSelector) Select(class ReadClass, preferredRank, memberCount
 
 // SelectHedgeDelay returns how long a read waits without any data from another member before it also asks the one at rank.
 func (s *LargeReaderSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
+	return max(selectMinHedgeDelay(class), hedgeMultiple*s.latencies[rank])
+}
+
+func selectMinHedgeDelay(class ReadClass) time.Duration {
 	if class == LiveRead {
-		return max(minLiveHedgeDelay, hedgeMultiple*s.latencies[rank])
+		return minLiveHedgeDelay
 	}
-	return max(minLargeHedgeDelay, hedgeMultiple*s.latencies[rank])
+	return minLargeHedgeDelay
 }
 
 // ObserveResponse records the latency of an answer.

@@ -74,6 +74,21 @@ func (s *MemberSelector) SelectRank(ctx context.Context, read Read, now time.Tim
 	return s.Large.Select(read.Class, int(read.StripeNumber%uint64(read.MemberCount)), read.MemberCount, now)
 }
 
+// SelectFallback returns the member before the tail that gets a request next, or zero if each isTried. That is
+// the nearest to the tail, unless it has been late, and a further one has not been as slow.
+func (s *MemberSelector) SelectFallback(class ReadClass, isTried []bool) (rank int) {
+	latencies, lateDelay := &s.small.latencies, minReadHedgeDelay
+	if class.IsLarge() {
+		latencies, lateDelay = &s.Large.latencies, selectMinHedgeDelay(class)
+	}
+	for other := 1; other < len(isTried); other++ {
+		if !isTried[other] && (rank == 0 || latencies[rank] >= lateDelay && latencies[other] < latencies[rank]/hedgeMultiple) {
+			rank = other
+		}
+	}
+	return rank
+}
+
 // SelectHedgeDelay returns how long a request waits for another member before it also asks the one at rank.
 func (s *MemberSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
 	if class.IsLarge() {
