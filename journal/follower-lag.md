@@ -29,3 +29,17 @@ A second attempt after a fixed time, without probes, would be one rule instead o
 
 I had dropped the fourth row as useless, until the slowest of those 1,000 seeds turned out to need it. One seed in 54 has the slowest profile.
 What remains there is the frame's own round trips, and up to 0.5 s for the first epoch of a new cluster.
+
+## A follower that reaches only the head
+
+[follower-1](bugs/suspect-follower-ignores-reachable-head.md). A held request is silent whether or not its member is reachable.
+
+| Option | Result |
+| --- | --- |
+| Ask the head once the other two requests have failed | No further connection, but a frame waits up to 25 s for their timeout |
+| The same, and also on a chain that has had a record lately | An idle chain still waits that long, and it is a second rule |
+| Probe the tail while it is quiet | A request per second, follower and chain |
+| Always ask all three | The head, which is the busiest server, answers every follower for every batch |
+| **Ask the head after 250 ms without an answer** | Chosen. A busy prefix costs the head nothing, and an idle one a connection |
+
+The tester's script then got its frame after 1.8 s: a new writer takes several listings, and each waited 0.5 s for the middle. A read now skips a middle that has been late, which left 0.7 s.
