@@ -3,13 +3,11 @@ package tail
 // A few tasks answer the reads that a confirmation releases, in turns that the pacer admits. See journal/read-pacing.md.
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // readsPerTurn lets the tasks take all of a round, so that no read is admitted while the queue is long.
@@ -65,28 +63,17 @@ func (t *Tail) answerQueuedReads() {
 		if reads, isLast = t.queue.pop(&turn); len(reads) > 0 {
 			t.Pacer.Resume(len(reads))
 		}
-		uncached := t.answerCachedReads(reads)
-		for index, read := range uncached {
-			if isLast && index == len(uncached)-1 {
+		for index, read := range reads {
+			if read.serve == nil && t.replyFromCache(read.view, read.dataRead) {
+				continue
+			}
+			if isLast && index == len(reads)-1 {
 				t.serveUncached(read)
 			} else {
 				t.startUncached(read)
 			}
 		}
 	}
-}
-
-// answerCachedReads does not block. It moves the reads that it could not answer to a prefix of reads, and returns that.
-func (t *Tail) answerCachedReads(reads []pendingRead) (uncached []pendingRead) {
-	var replies transport.ReplyGroup
-	defer replies.Flush()
-	return slices.DeleteFunc(reads, func(read pendingRead) bool {
-		if read.serve != nil {
-			return false
-		}
-		replies.Add(read.request)
-		return t.replyFromCache(read.view, read.dataRead)
-	})
 }
 
 func (t *Tail) startUncached(read pendingRead) {
