@@ -111,7 +111,7 @@ func (p *ReadPacer) runRounds() {
 		if waiter, isPolled := p.runtime.(platform.PollWaiter); isPolled {
 			processorCount = waiter.WaitForPoll()
 		}
-		hasWaiters = p.admitWaiters(ReadsPerProcessor * processorCount)
+		hasWaiters = p.admitWaiters(roundKnob * processorCount)
 	}
 }
 
@@ -139,3 +139,5 @@ func (p *ReadPacer) admitWaiters(readCount int) (hasWaiters bool) {
 	p.isRunning = len(p.resuming) > 0 || len(p.order) > 0
 	return p.isRunning
 }
+
+var roundKnob = platform.Knob("ROUND", ReadsPerProcessor)

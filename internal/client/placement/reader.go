@@ -1,6 +1,12 @@
 package placement
 
-import "time"
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+)
+
+var spillKnob = time.Duration(platform.Knob("SPILL", 5)) * time.Millisecond
 
 // See journal/member-reads.md.
 const (
@@ -28,10 +34,10 @@ type ReaderSelector struct {
 
 // Select returns a rank below memberCount. Another member than the tail must be a third faster.
 func (s *ReaderSelector) Select(memberCount int) (rank int) {
-	if s.latencies[0] < spillLatency {
+	if s.latencies[0] < spillKnob {
 		return 0
 	}
-	bestLatency := s.latencies[0] * 2 / 3
+	bestLatency := s.latencies[0] * 100 / marginKnob
 	for other, latency := range s.latencies[:memberCount] {
 		if latency > 0 && latency < bestLatency {
 			rank, bestLatency = other, latency
@@ -74,3 +80,5 @@ func (s *ReaderSelector) ObserveLoss(rank int, waitTime time.Duration) {
 func (s *ReaderSelector) ObserveFailure(rank int) {
 	s.ObserveLoss(rank, minReadHedgeDelay/hedgeMultiple)
 }
+
+var marginKnob = time.Duration(platform.Knob("MARGIN", 150))
