@@ -125,7 +125,7 @@ func (c *benchCommand) runLoad(env *environment, config bench.Config) error {
 			sample := load.Sample()
 			fmt.Fprintf(env.stderr, "%s appends_per_s=%.0f mb_per_s=%.1f p50_ms=%.2f p99_ms=%.2f max_ms=%.2f reads_per_s=%.0f errors=%d\n",
 				time.Now().Format(time.TimeOnly), sample.AppendsPerSecond, sample.MegabytesPerSecond,
-				sample.P50Milliseconds+sample.ReadP50Milliseconds, sample.P99Milliseconds+sample.ReadP99Milliseconds, sample.MaxMilliseconds, sample.ReadsPerSecond, sample.Errors)
+				sample.P50Milliseconds, sample.P99Milliseconds, sample.MaxMilliseconds, sample.ReadsPerSecond, sample.Errors)
 		case <-load.Done():
 			isRunning = false
 		}

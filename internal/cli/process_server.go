@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 
 	"github.com/rivenmoor/chainstore/internal/ops/daemon"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
@@ -52,8 +51,8 @@ type serverCommand struct {
 func (c *serverCommand) Run(env *environment) (err error) {
 	config := daemon.Config{
 		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, S3Address: c.S3, ProfileAddress: c.Pprof,
-		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(platform.Knob("PACK", int(c.PackSize))), FormatEmpty: c.FormatEmpty,
-		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(platform.Knob("SEGMENT", int(c.SegmentSize))), ScrubBytesPerSecond: c.selectScrubRate(),
+		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
+		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env),
 		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess, CORSOrigins: c.CORSOrigin, UsesEventLoops: c.EventLoops,
 	}

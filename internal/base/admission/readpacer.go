@@ -111,7 +111,7 @@ func (p *ReadPacer) runRounds() {
 		if waiter, isPolled := p.runtime.(platform.PollWaiter); isPolled {
 			processorCount = waiter.WaitForPoll()
 		}
-		hasWaiters = p.admitWaiters(roundKnob * processorCount)
+		hasWaiters = p.admitWaiters(ReadsPerProcessor * processorCount)
 	}
 }
 
@@ -139,5 +139,3 @@ func (p *ReadPacer) admitWaiters(readCount int) (hasWaiters bool) {
 	p.isRunning = len(p.resuming) > 0 || len(p.order) > 0
 	return p.isRunning
 }
-
-var roundKnob = platform.Knob("ROUND", ReadsPerProcessor)

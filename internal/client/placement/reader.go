@@ -1,12 +1,6 @@
 package placement
 
-import (
-	"time"
-
-	"github.com/rivenmoor/chainstore/internal/base/platform"
-)
-
-var spillKnob = time.Duration(platform.Knob("SPILL", 5)) * time.Millisecond
+import "time"
 
 // See journal/member-reads.md.
 const (
@@ -34,10 +28,10 @@ type ReaderSelector struct {
 
 // Select returns a rank below memberCount. Another member than the tail must be a third faster.
 func (s *ReaderSelector) Select(memberCount int) (rank int) {
-	if s.latencies[0] < spillKnob {
+	if s.latencies[0] < spillLatency {
 		return 0
 	}
-	bestLatency := s.latencies[0] * 100 / marginKnob
+	bestLatency := s.latencies[0] * 2 / 3
 	for other, latency := range s.latencies[:memberCount] {
 		if latency > 0 && latency < bestLatency {
 			rank, bestLatency = other, latency
@@ -80,5 +74,3 @@ func (s *ReaderSelector) ObserveLoss(rank int, waitTime time.Duration) {
 func (s *ReaderSelector) ObserveFailure(rank int) {
 	s.ObserveLoss(rank, minReadHedgeDelay/hedgeMultiple)
 }
-
-var marginKnob = time.Duration(platform.Knob("MARGIN", 150))

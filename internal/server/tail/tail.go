@@ -64,12 +64,7 @@ func (t *Tail) confirmView(read pendingRead, view *epoch.View) {
 		return
 	}
 	read.view = view
-	if batch := t.batcher.addRead(t.Runtime, t.Epochs, read); batch != nil && batch.wait != nil {
-		t.Runtime.Go(func() {
-			t.batcher.waitUntilFilled(t.Epochs, batch)
-			t.Epochs.StartConfirmation(view, func(err error) { t.finishBatch(batch, err) })
-		})
-	} else if batch != nil {
+	if batch := t.batcher.addRead(t.Epochs, read); batch != nil {
 		t.Epochs.StartConfirmation(view, func(err error) { t.finishBatch(batch, err) })
 	}
 }
