@@ -48,9 +48,22 @@ func newBlockHasher(id ID) *blockHasher {
 	return &blockHasher{idChecksum: checksum.Compute(id.appendTo(nil))}
 }
 
-func (h *blockHasher) computeChecksum(block []byte, fileOffset uint64) uint64 {
+// computePrefixChecksum returns the checksum of the ID and the number of the block at fileOffset.
+func (h *blockHasher) computePrefixChecksum(fileOffset uint64) checksum.Sum {
 	binary.LittleEndian.PutUint64(h.number[:], fileOffset/BlockBytes)
-	return uint64(h.idChecksum.Extend(h.number[:]).Extend(block[:blockContentBytes]))
+	return h.idChecksum.Extend(h.number[:])
+}
+
+func (h *blockHasher) computeChecksum(block []byte, fileOffset uint64) uint64 {
+	return uint64(h.computePrefixChecksum(fileOffset).Extend(block[:blockContentBytes]))
+}
+
+// crcResidue is the checksum of bytes that end with 8 others if, and only if, those are their checksum. No bytes have the checksum 0.
+var crcResidue = checksum.Compute(make([]byte, 8))
+
+// isValid includes the stored checksum in the computation, because the vector code takes only multiples of 128 bytes.
+func (h *blockHasher) isValid(block []byte, fileOffset uint64) bool {
+	return h.computePrefixChecksum(fileOffset).Extend(block[:BlockBytes]) == crcResidue
 }
 
 // encodeBlocks fills blocks, which will be at fileOffset, with content and then zeros.
@@ -71,7 +84,7 @@ func (id ID) FindInvalidBlocks(blocks []byte, fileOffset uint64) (invalid ranges
 	hasher := newBlockHasher(id)
 	for start := 0; start < len(blocks); start += BlockBytes {
 		block, offset := blocks[start:], fileOffset+uint64(start)
-		if len(block) < BlockBytes || binary.LittleEndian.Uint64(block[blockContentBytes:]) != hasher.computeChecksum(block, offset) {
+		if len(block) < BlockBytes || !hasher.isValid(block, offset) {
 			invalid = invalid.Add(rangeset.Range{Start: offset, End: offset + BlockBytes})
 		}
 	}
