@@ -102,7 +102,6 @@ var openBugs = []bug{
 	{id: "frames-1", unreproduced: "about 2 of 250 seeds of TestStreamsWaitForNoPausedServer show it, and each change of the code selects others"},
 	{id: "seed-5306143", unreproduced: "only that seed has shown it, and a schedule changes with the code"},
 	{id: "generation-1", unreproduced: "it was found by reading, and no script is written yet"},
-	{id: "marks-1", script: "fixservers_recovered_disk_leaves_false_data_lost", isSlow: true, needs: "tmpfs"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
 	{id: "spool-1", script: "fixlate_spool_restored_in_place_reports_false_loss", isSlow: true},
 	{id: "found-35", unreproduced: "no script is written yet"},

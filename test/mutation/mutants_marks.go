@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"storage/mark/file.go", "w.nextIndex = (index + 1) % SlotCount", ""},
 	}},
 	{"R1", "The mark of the last disk counts, not the highest", nameScript("TestR1MarkIsOnTheDiskOfItsSegment"), []edit{
-		{"storage/mark/set.go", "marks.files[index].isIntact = max(marks.highest, offset)", "marks.files[index].isIntact = offset"},
+		{"storage/mark/set.go", "file.isIntact = max(marks.highest, offset)", "file.isIntact = offset"},
 	}},
 	{"R1", "A mark goes to any disk", nameScript("TestR1MarkIsOnTheDiskOfItsSegment"), []edit{
 		{"storage/marks.go", "s.writer.FindLatestDisk(log)", "s.disks.ListUsable()[0]"},
@@ -95,6 +95,12 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R11", "A member creates no mark file before its first batch", nameScript("TestR11MarkOfAMemberThatIsGoneIsIgnored"), []edit{
 		{"server/epoch/tracker.go", "t.Store.CreateMarkFiles(projection.ID())", ""},
+	}},
+	{"R11", "A disk that returns gets no mark file", testID{"internal/storage/mark", "TestLateFileHasTheHighestMark"}, []edit{
+		{"storage/mark/creation.go", "for s.config.Tasks.Sleep(creationInterval) && ", "for false && "},
+	}},
+	{"R11", "A late mark file has the mark 0", testID{"internal/storage/mark", "TestLateFileHasTheHighestMark"}, []edit{
+		{"storage/mark/creation.go", "s.writeFile(marks, w, highest)", "s.writeFile(marks, w, 0*highest)"},
 	}},
 	{"R11", "One lower mark bounds a log", nameScript("TestR11MarkOfAMemberThatIsGoneStaysWithoutTwoBounds"), []edit{
 		{"server/seal/marks.go", "requiredBoundCount = 2", "requiredBoundCount = 1"},

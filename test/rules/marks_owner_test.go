@@ -73,6 +73,32 @@ func TestR11MarkOfAMemberThatIsGoneIsIgnored(t *testing.T) {
 	}
 }
 
+func TestR11MemberWhoseDisksWereUnwritableAtTheStartIsABound(t *testing.T) {
+	t.Parallel()
+	runScriptWithMarks(t, func(s *script) {
+		s.killAll()
+		s.b.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationCreate && isMarkPath(path) {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s.startMembers(s.a, s.b, s.c)
+		epoch := s.readLatestProjection().Epoch
+		expectEqual(s, "mark file count of b", len(s.b.listMarkFiles()), 0)
+		s.b.injectDiskError = nil
+		s.sleep(observationDuration)
+		expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
+		s.appendToHeadOnly(protocol.Receipt{}, "without a receipt")
+		s.storeMarkOfLoneHead()
+		headLosses["reinstalled last"](s)
+		s.waitForFinalSeals()
+		s.sleep(observationDuration)
+		s.expectAbsence("absent", false)
+		s.sendWrite(s.newKeyedAppend("key", "later")).expectReceipt()
+	})
+}
+
 func TestR11MarkOnTheSurvivingDiskOfAnEmptiedMemberIsIgnored(t *testing.T) {
 	t.Parallel()
 	runScriptWithMarks(t, func(s *script) {

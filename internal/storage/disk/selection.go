@@ -26,9 +26,10 @@ func (s *Set) SelectLeastLoaded(availableBytes uint64, loads map[*Disk]int) *Dis
 	return s.drawDisk(func(d *Disk) bool { return slices.Contains(candidates, d) && compare(d, candidates[0]) == 0 })
 }
 
-// ListWritableLogDisks returns the usable log disks that have space outside their margin.
+// ListWritableLogDisks returns the usable log disks that have space for a small file. That may take half
+// of the margin, because batches fill a disk up to the margin.
 func (s *Set) ListWritableLogDisks() []*Disk {
-	return s.listDisks(func(d *Disk) bool { return d.isUsableLogDisk() && d.space.AvailableBytes > s.MarginBytes() })
+	return s.listDisks(func(d *Disk) bool { return d.isUsableLogDisk() && d.space.AvailableBytes > s.MarginBytes()/2 })
 }
 
 // SelectAlternative returns a disk other than current that is not full, or nil.

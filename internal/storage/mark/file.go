@@ -81,6 +81,10 @@ type fileWriter struct {
 	nextIndex int
 	// unmountCount is that of the disk before the file was created.
 	unmountCount uint64
+	// syncedNumber is that of the last file whose slots were synced since unmountCount changed, or 0.
+	syncedNumber uint64
+	// isDirectorySynced is true if the name of that file is durable too.
+	isDirectorySynced bool
 }
 
 // writeMark returns once offset is durable.
@@ -106,7 +110,14 @@ func (w *fileWriter) createFile(offset uint64) error {
 		// No reported mark rests on the file, and a disk that keeps failing would collect many.
 		return errors.Join(err, w.disk.FileSystem.Remove(w.formatPath()))
 	}
-	return w.disk.FileSystem.SyncDirectory(filepath.Dir(w.formatPath()))
+	w.syncedNumber = w.number
+	return w.syncDirectory()
+}
+
+func (w *fileWriter) syncDirectory() error {
+	err := w.disk.FileSystem.SyncDirectory(filepath.Dir(w.formatPath()))
+	w.isDirectorySynced = err == nil
+	return err
 }
 
 func (w *fileWriter) writeSlots(index, count int, offset uint64) error {

@@ -27,18 +27,32 @@ type logMarks struct {
 	log     cluster.EpochID
 	highest uint64
 	// files has every known file, including those of writers.
-	files []markFile
+	files []*markFile
 	// writers has at most one element per disk.
 	writers   []*fileWriter
 	isWriting bool
-	// creationCount tasks of CreateFiles are running.
-	creationCount int
+	// creatingDisks have a running task of startCreation.
+	creatingDisks []*disk.Disk
+	// isRemoved is true once the log has left Set.logs.
+	isRemoved bool
 }
 
 type markFile struct {
 	fileID
 	// isIntact is true if the latest Load found a valid record in each slot.
 	isIntact bool
+	// isIncomplete is true if this process failed to write and sync the slots of the new file. No announced mark rests on it.
+	isIncomplete bool
+}
+
+// ensureFile needs the mutex of the Set.
+func (m *logMarks) ensureFile(id fileID) *markFile {
+	index := slices.IndexFunc(m.files, func(file *markFile) bool { return file.fileID == id })
+	if index < 0 {
+		index = len(m.files)
+		m.files = append(m.files, &markFile{fileID: id})
+	}
+	return m.files[index]
 }
 
 // Set holds one server's marks of the logs without a final seal. It is safe for concurrent use, and
@@ -112,22 +126,18 @@ func (s *Set) Load(disks []*disk.Disk) {
 
 func (s *Set) loadFile(id fileID) error {
 	var marks *logMarks
-	var index int
+	var file *markFile
 	var isNeeded bool
 	s.withMutex(func() {
 		marks = s.ensureLog(id.log)
-		index = slices.IndexFunc(marks.files, func(file markFile) bool { return file.fileID == id })
-		if index < 0 {
-			index = len(marks.files)
-			marks.files = append(marks.files, markFile{fileID: id})
-		}
+		file = marks.ensureFile(id)
 		isNeeded = !s.isFinal(id.log)
 	})
 	if !isNeeded {
 		return nil
 	}
 	offset, isIntact, err := id.readMark()
-	s.withMutex(func() { marks.highest, marks.files[index].isIntact = max(marks.highest, offset), isIntact })
+	s.withMutex(func() { marks.highest, file.isIntact = max(marks.highest, offset), isIntact })
 	return err
 }
 
@@ -152,9 +162,6 @@ func (s *Set) Write(log cluster.EpochID, offset uint64, segmentDisk *disk.Disk) 
 	}
 	s.withMutex(func() {
 		marks.isWriting = false
-		if err == nil {
-			marks.highest = max(marks.highest, offset)
-		}
 		s.startRemoval()
 	})
 	if filesystem.IsNoSpace(err) {
@@ -163,28 +170,7 @@ func (s *Set) Write(log cluster.EpochID, offset uint64, segmentDisk *disk.Disk) 
 	return err
 }
 
-// CreateFiles starts to write the mark 0 to each log disk, so that a later seal can tell a member that synced
-// nothing there from one that lost its mark. It does not block. After a failure, Write creates the file.
-func (s *Set) CreateFiles(log cluster.EpochID) {
-	disks := s.config.Disks.ListWritableLogDisks()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	marks := s.ensureLog(log)
-	for _, d := range disks {
-		marks.creationCount++
-		s.config.Tasks.Start(func() {
-			if err := s.writeToDisk(marks, 0, d); err != nil {
-				s.config.Logger.Warn("creating a mark file failed", "epoch", log.Number, "disk", d.ID, "error", err)
-			}
-			s.withMutex(func() {
-				marks.creationCount--
-				s.startRemoval()
-			})
-		})
-	}
-}
-
-// writeToDisk selects another disk if d is nil or unusable. After an error it closes the file, since a later sync would prove nothing.
+// writeToDisk selects another disk if d is nil or unusable.
 func (s *Set) writeToDisk(marks *logMarks, offset uint64, d *disk.Disk) error {
 	if d == nil || !d.IsUsable() {
 		d = s.config.Disks.Select(0)
@@ -192,25 +178,42 @@ func (s *Set) writeToDisk(marks *logMarks, offset uint64, d *disk.Disk) error {
 	if d == nil {
 		return disk.ErrNoDisk
 	}
+	w := s.lockWriter(marks, d)
+	defer w.lock.Release()
+	return s.writeFile(marks, w, offset)
+}
+
+// lockWriter returns the writer of d with its lock held.
+func (s *Set) lockWriter(marks *logMarks, d *disk.Disk) *fileWriter {
 	w := s.ensureWriter(marks, d)
 	w.lock.Acquire(s.config.Runtime)
-	defer w.lock.Release()
 	// A disk that has returned may not have the open file.
 	if unmountCount := d.UnmountCount(); unmountCount != w.unmountCount {
 		w.closeFile()
-		w.unmountCount = unmountCount
+		w.unmountCount, w.syncedNumber = unmountCount, 0
 	}
-	switch {
-	case offset == 0 && w.number != 0:
-		return nil // A later mark came first.
-	case w.file == nil:
+	return w
+}
+
+// writeFile needs the lock of w. It raises marks.highest under that lock, so that the next file on the disk is not lower.
+// After an error it closes the file, since a later sync would prove nothing.
+func (s *Set) writeFile(marks *logMarks, w *fileWriter, offset uint64) error {
+	var created *markFile
+	if w.file == nil {
 		w.number = s.config.Runtime.Uint64()
-		s.withMutex(func() { marks.files = append(marks.files, markFile{fileID: w.fileID}) })
+		s.withMutex(func() { created = marks.ensureFile(w.fileID) })
 	}
 	err := w.writeMark(offset)
 	if err != nil {
 		w.closeFile()
 	}
+	s.withMutex(func() {
+		if err == nil {
+			marks.highest = max(marks.highest, offset)
+		} else if created != nil && w.syncedNumber != w.number {
+			created.isIncomplete = true
+		}
+	})
 	return err
 }
 
@@ -237,11 +240,11 @@ func (s *Set) RemoveFinal(isFinal func(cluster.EpochID) bool) {
 // startRemoval needs the mutex.
 func (s *Set) startRemoval() {
 	s.logs = slices.DeleteFunc(s.logs, func(marks *logMarks) bool {
-		isRemoved := !marks.isWriting && marks.creationCount == 0 && s.isFinal(marks.log)
-		if isRemoved {
+		marks.isRemoved = !marks.isWriting && len(marks.creatingDisks) == 0 && s.isFinal(marks.log)
+		if marks.isRemoved {
 			s.config.Tasks.Start(marks.removeFiles)
 		}
-		return isRemoved
+		return marks.isRemoved
 	})
 }
 
