@@ -97,7 +97,6 @@ var openBugs = []bug{
 	{id: "interface-3", unreproduced: "no script is written yet"},
 	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
 	{id: "reads-1", script: "limits_read_overload_stops_appends", isSlow: true},
-	{id: "registry-1", script: "suspect_slow_registry_keeps_seal_provisional", isSlow: true, needs: "strace"},
 	{id: "lookup-1", script: "fixoverload_slow_lookup_abandons_every_dial", isSlow: true},
 	{id: "frames-1", unreproduced: "about 2 of 250 seeds of TestStreamsWaitForNoPausedServer show it, and each change of the code selects others"},
 	{id: "seed-5306143", unreproduced: "only that seed has shown it, and a schedule changes with the code"},

@@ -54,6 +54,35 @@ func TestR12SealBecomesFinalWhileRegistryWritesAreSlow(t *testing.T) {
 	})
 }
 
+func TestR12SealBecomesFinalWhileRegistryReadsAreSlow(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const expectedLimit = 30 * time.Second
+		s.appendBlob("first")
+		s.killAll()
+		s.startMembers(s.listOthers(member)...)
+		s.expectPendingMembers(1, member.name)
+		s.registry.readDelay, s.registry.appendResponseDelay = 3*time.Second, 3*time.Second
+		member.start()
+		s.sleep(expectedLimit)
+		s.expectPendingMembers(1)
+		s.sendWrite(s.newKeyedAppend("key", "second")).expectReceipt()
+	})
+}
+
+func TestP5MemberIsRemovedWhileRegistryReadsAreSlow(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const expectedLimit = 15 * time.Second
+		s.appendBlob("first")
+		s.registry.readDelay = 3 * time.Second
+		member.kill()
+		s.sleep(expectedLimit)
+		expectEqual(s, "member count", len(s.readLatestProjection().Members), 2)
+		s.sendRead(s.appendBlob("second")).expectData("second")
+	})
+}
+
 func TestP5OptionalChangeWaitsWhileRegistryWritesExceedTheCommitTimeout(t *testing.T) {
 	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {

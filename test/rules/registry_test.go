@@ -21,6 +21,8 @@ type memoryRegistry struct {
 	isFull bool
 	// appendResponseDelay follows the effect of each append, which times out if its timeout is shorter.
 	appendResponseDelay time.Duration
+	// readDelay precedes each read, which times out if its timeout is shorter.
+	readDelay time.Duration
 }
 
 func (r *memoryRegistry) findLatestEntry(stream string) registry.Entry {
@@ -59,15 +61,25 @@ func (c registryClient) waitForQuorum() error {
 	return nil
 }
 
-func (c registryClient) LatestNumber(stream string, _ time.Duration) (uint64, error) {
-	if err := c.waitForQuorum(); err != nil {
+func (c registryClient) waitForRead(timeout time.Duration) error {
+	if delay := c.readDelay; delay > 0 {
+		c.machine.script.sleep(min(delay, timeout))
+		if delay > timeout {
+			return errors.New("the read timed out")
+		}
+	}
+	return c.waitForQuorum()
+}
+
+func (c registryClient) LatestNumber(stream string, timeout time.Duration) (uint64, error) {
+	if err := c.waitForRead(timeout); err != nil {
 		return 0, err
 	}
 	return c.findLatestNumber(stream), nil
 }
 
-func (c registryClient) Read(stream string, from uint64, limit int, _ time.Duration) ([]registry.Entry, error) {
-	if err := c.waitForQuorum(); err != nil {
+func (c registryClient) Read(stream string, from uint64, limit int, timeout time.Duration) ([]registry.Entry, error) {
+	if err := c.waitForRead(timeout); err != nil {
 		return nil, err
 	}
 	var entries []registry.Entry

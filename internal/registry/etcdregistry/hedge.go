@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -119,6 +122,18 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 			return response, attemptCount, fmt.Errorf("no answer from a quorum within %s: %w", timeout, cmp.Or(lastError, ctx.Err()))
 		}
 	}
+}
+
+// waitForEarlierWrites precedes the hedge of a write. Each duplicate costs a sync of every node, and a backlog of slow
+// ones makes the leader lose its quorum. A linearizable read of key costs none, but waits for the same syncs as the
+// earlier attempt. So that attempt's response ends ctx first, unless its node hangs or has dropped it.
+func waitForEarlierWrites(ctx context.Context, conn *grpc.ClientConn, key []byte) error {
+	startTime := time.Now()
+	read := newRangeOperation(&etcdserverpb.RangeRequest{Key: key, CountOnly: true})
+	if _, err := etcdserverpb.NewKVClient(conn).Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{read}}); err != nil {
+		return err
+	}
+	return platform.SleepContext(ctx, min(time.Since(startTime), minHedgeDelay))
 }
 
 // selectEndpoint returns the first endpoint from startIndex on that may take an attempt.

@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/rivenmoor/chainstore/internal/registry"
 )
 
 const (
@@ -22,27 +24,34 @@ const (
 
 // openMockClient returns a client that never dials. Each of its nodes waits for handleRequest,
 // and then answers the transaction of fetchLatestNumber for a stream whose only entry is storedEpoch.
-func openMockClient(t *testing.T, nodeCount int, handleRequest func(ctx context.Context, client *Client, nodeIndex int) error) *Client {
+func openMockClient(t *testing.T, nodeCount int, handleRequest func(ctx context.Context, client *Client, nodeIndex int) error) (client *Client) {
+	t.Helper()
+	return newMockClient(t, nodeCount, func(ctx context.Context, nodeIndex int, request *etcdserverpb.TxnRequest, response *etcdserverpb.TxnResponse) error {
+		if err := handleRequest(ctx, client, nodeIndex); err != nil {
+			return err
+		}
+		entryKey, _ := client.formatEntryRange("stream", storedEpoch)
+		for _, operation := range request.Success {
+			query, page := operation.GetRequestRange(), &etcdserverpb.RangeResponse{}
+			if order := slices.Compare(query.Key, entryKey); !query.CountOnly {
+				page.Kvs = []*mvccpb.KeyValue{{Value: []byte{'0' + storedEpoch}}}
+			} else if order == 0 || order < 0 && query.RangeEnd != nil {
+				page.Count = 1
+			}
+			response.Responses = append(response.Responses, &etcdserverpb.ResponseOp{Response: &etcdserverpb.ResponseOp_ResponseRange{ResponseRange: page}})
+		}
+		return nil
+	})
+}
+
+// newMockClient returns a client whose transactions call handleTxn.
+func newMockClient(t *testing.T, nodeCount int, handleTxn func(ctx context.Context, nodeIndex int, request *etcdserverpb.TxnRequest, response *etcdserverpb.TxnResponse) error) *Client {
 	t.Helper()
 	client := &Client{}
 	client.recentLatency.Store(int64(maxRecentLatency))
 	for index := range nodeCount {
 		interceptCall := func(ctx context.Context, _ string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
-			if err := handleRequest(ctx, client, index); err != nil {
-				return err
-			}
-			entryKey, _ := client.formatEntryRange("stream", storedEpoch)
-			response := reply.(*etcdserverpb.TxnResponse)
-			for _, operation := range request.(*etcdserverpb.TxnRequest).Success {
-				query, page := operation.GetRequestRange(), &etcdserverpb.RangeResponse{}
-				if order := slices.Compare(query.Key, entryKey); !query.CountOnly {
-					page.Kvs = []*mvccpb.KeyValue{{Value: []byte{'0' + storedEpoch}}}
-				} else if order == 0 || order < 0 && query.RangeEnd != nil {
-					page.Count = 1
-				}
-				response.Responses = append(response.Responses, &etcdserverpb.ResponseOp{Response: &etcdserverpb.ResponseOp_ResponseRange{ResponseRange: page}})
-			}
-			return nil
+			return handleTxn(ctx, index, request.(*etcdserverpb.TxnRequest), reply.(*etcdserverpb.TxnResponse))
 		}
 		conn, err := grpc.NewClient(targetScheme+"node.invalid:1", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(interceptCall))
 		if err != nil {
@@ -147,4 +156,27 @@ func TestStartingClientPassesAHungMinorityWithinTheBudget(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Every request waits for the same sync, and a read is answered just before the write.
+func TestSlowAppendIsWrittenOnce(t *testing.T) {
+	const syncDuration, applyDuration = 1600 * time.Millisecond, 10 * time.Millisecond
+	var syncEnd time.Time
+	var writeCount atomic.Int64
+	client := newMockClient(t, 3, func(ctx context.Context, _ int, request *etcdserverpb.TxnRequest, response *etcdserverpb.TxnResponse) error {
+		if len(request.Compare) == 0 {
+			return delayResponse(ctx, time.Until(syncEnd))
+		}
+		writeCount.Add(1)
+		response.Succeeded = true
+		return delayResponse(ctx, time.Until(syncEnd)+applyDuration)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		syncEnd = time.Now().Add(syncDuration)
+		isStored, err := client.Append("stream", registry.Entry{Number: 1}, 2*syncDuration)
+		synctest.Wait()
+		if !isStored || err != nil || writeCount.Load() != 1 {
+			t.Errorf("Append = %t, %v after %d writes; expected true after 1", isStored, err, writeCount.Load())
+		}
+	})
 }

@@ -212,8 +212,15 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 			Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: start, RangeEnd: firstRetained}},
 		})
 	}
+	var pendingCount atomic.Int64
 	response, attemptCount, err := callHedged(c, timeout,
 		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.TxnResponse, error) {
+			defer pendingCount.Add(-1)
+			if pendingCount.Add(1) > 1 {
+				if err := waitForEarlierWrites(ctx, conn, key); err != nil {
+					return nil, err
+				}
+			}
 			response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, request)
 			switch {
 			case err != nil || response.Succeeded:

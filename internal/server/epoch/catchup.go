@@ -144,7 +144,7 @@ func (t *Tracker) SynchronizeWithRegistry() error {
 }
 
 func (t *Tracker) readProjections(stream string, fromEpoch uint64, limit int) ([]*cluster.Projection, error) {
-	entries, err := t.Registry.Read(stream, fromEpoch, limit, topology.RegistryTimeout)
+	entries, err := t.Registry.Read(stream, fromEpoch, limit, t.Topology.SelectRegistryTimeout())
 	if err != nil {
 		return nil, fmt.Errorf("read %s from epoch %d: %w", stream, fromEpoch, err)
 	}
@@ -160,7 +160,7 @@ func (t *Tracker) readProjections(stream string, fromEpoch uint64, limit int) ([
 // ReadLatestProjection returns the registry's last projection of any chain, or nil.
 func (t *Tracker) ReadLatestProjection(chain uint32) (*cluster.Projection, error) {
 	stream := registry.ChainStream(chain)
-	latest, err := t.Registry.LatestNumber(stream, topology.RegistryTimeout)
+	latest, err := t.Registry.LatestNumber(stream, t.Topology.SelectRegistryTimeout())
 	if err != nil {
 		return nil, fmt.Errorf("read the latest epoch of %s: %w", stream, err)
 	}
@@ -180,7 +180,7 @@ func (t *Tracker) restoreRegistry(stream string, history *cluster.History) error
 		return err
 	}
 	for _, projection := range history.Page(latest.ID().Number+1, protocol.MaxHistoryPage) {
-		isStored, err := t.Registry.Append(stream, registry.NewProjectionEntry(history.Find(projection.Epoch-1), projection), topology.RegistryTimeout)
+		isStored, err := t.Registry.Append(stream, registry.NewProjectionEntry(history.Find(projection.Epoch-1), projection), t.Topology.SelectRegistryTimeout())
 		if err != nil || !isStored {
 			return err
 		}

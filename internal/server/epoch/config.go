@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -55,6 +56,7 @@ type Store interface {
 type Topology interface {
 	Snapshot() *topology.Snapshot
 	RefreshMap() error
+	SelectRegistryTimeout() time.Duration
 	FetchMapFrom(servers []cluster.Server) error
 	InstallMap(next *cluster.Map) error
 }

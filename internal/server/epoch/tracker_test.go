@@ -98,6 +98,8 @@ type refreshingTopology struct{ Topology }
 
 func (refreshingTopology) RefreshMap() error { return nil }
 
+func (refreshingTopology) SelectRegistryTimeout() time.Duration { return topology.RegistryTimeout }
+
 func TestAdmitWedgesOnAnUnknownEpochUntilAConfirmation(t *testing.T) {
 	for _, testCase := range []struct {
 		name               string

@@ -69,6 +69,7 @@ type Topology interface {
 	Snapshot() *topology.Snapshot
 	FindRemote(server cluster.Server) *topology.Peer
 	RefreshMap() error
+	RunWithExtendedTimeout(action func() error) error
 	CommitMap(next *cluster.Map) (bool, error)
 }
 

@@ -86,6 +86,8 @@ type fakeTopology struct {
 
 func (t *fakeTopology) Snapshot() *topology.Snapshot { return t.snapshot.Load() }
 
+func (*fakeTopology) RunWithExtendedTimeout(action func() error) error { return action() }
+
 type fakeRepairer struct{ Repairer }
 
 func (fakeRepairer) FindDeficit(*epoch.View) *repair.Deficit    { return &repair.Deficit{} }

@@ -25,9 +25,6 @@ const (
 	drainTimeout = 500 * time.Millisecond
 	// registryRetryStagger applies per position in the proposed chain.
 	registryRetryStagger = 3 * time.Second
-	// registryWriteCheckTimeout covers three syncs of the registry: one in progress, the leader's and a follower's.
-	// Unlike a commit, which takes effect after its timeout too, the check needs its response.
-	registryWriteCheckTimeout = 3 * topology.RegistryTimeout
 )
 
 var errSuperseded = errors.New("another proposal was committed")
@@ -50,7 +47,14 @@ type proposal struct {
 func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *membership.Plan) {
 	p := &proposal{Manager: m, base: base, chain: chain, plan: plan}
 	startTime := m.Runtime.Now()
-	if err := p.changeEpoch(); err != nil {
+	var err error
+	// Later proposers keep the short timeout, so that they add no load to a slow registry and their delays stay within P5.
+	if plan.IsRequired() && slices.Index(plan.Members, m.Name) == 0 {
+		err = m.Topology.RunWithExtendedTimeout(p.changeEpoch)
+	} else {
+		err = p.changeEpoch()
+	}
+	if err != nil {
 		m.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
 		if p.hasReadRegistry {
 			m.Epochs.RequestCatchUp()
@@ -87,7 +91,8 @@ func (p *proposal) changeEpoch() error {
 		return err
 	}
 	// The chain stays sealed until the commit is answered or read back, and the read would wait for the same syncs.
-	commitTimeout := min(max(2*p.Runtime.Now().Sub(checkStart), topology.RegistryTimeout), registryWriteCheckTimeout)
+	// The check takes one sync, and leaves two of etcd's database behind which the commit waits.
+	commitTimeout := min(max(3*p.Runtime.Now().Sub(checkStart), topology.RegistryTimeout), topology.ExtendedRegistryTimeout)
 	grants := p.Handovers.PlanGrants(p.base)
 	// Grants would be mistaken for those of the lost handovers that this epoch is to stand for.
 	if p.Topology.Snapshot().Map.IsFallbackEpoch(p.chain.ID, p.base.History.Length()+1) {
@@ -149,8 +154,9 @@ func (p *proposal) checkRegistryWrite() error {
 	if p.base.Projection == nil || !p.base.Projection.IsWritable() || !slices.ContainsFunc(p.plan.Reporters, p.isMemberProcess) {
 		return nil
 	}
-	timeout := registryWriteCheckTimeout
-	if p.plan.IsOptional && !p.plan.AdvancesSeal {
+	// Unlike a commit, which takes effect after its timeout too, the check needs its response.
+	timeout := topology.ExtendedRegistryTimeout
+	if !p.plan.IsRequired() {
 		// An epoch that serves every request is sealed only if the registry is fast.
 		timeout = topology.RegistryTimeout
 	}

@@ -81,6 +81,9 @@ type Plan struct {
 	keepsOrder bool
 }
 
+// IsRequired reports whether some kind of request waits for the change.
+func (p *Plan) IsRequired() bool { return !p.IsOptional || p.AdvancesSeal }
+
 // Decide returns the change that is due, or nil. The caller has recorded this
 // server's own heartbeat.
 func (m *Monitor) Decide(state State) *Plan {

@@ -26,7 +26,7 @@ func (t *Tracker) listAllSources() []listSource {
 func (t *Tracker) loadRevocationList(name string) []byte { return t.Store.LoadRevocationList(name) }
 
 func (t *Tracker) readRevocationList(name string) []byte {
-	entries, err := t.Registry.Read(registry.RevocationStream(name), 1, 1, RegistryTimeout)
+	entries, err := t.Registry.Read(registry.RevocationStream(name), 1, 1, t.SelectRegistryTimeout())
 	if err != nil || len(entries) == 0 {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (t *Tracker) storeRevocationLists(lists []*cluster.RevocationList) (err err
 
 // publishRevocationList succeeds also if the registry has the list, because its name determines its content.
 func (t *Tracker) publishRevocationList(list *cluster.RevocationList) error {
-	_, err := t.Registry.Append(registry.RevocationStream(list.Name), registry.Entry{Number: 1, Value: list.Encode()}, RegistryTimeout)
+	_, err := t.Registry.Append(registry.RevocationStream(list.Name), registry.Entry{Number: 1, Value: list.Encode()}, t.SelectRegistryTimeout())
 	if err != nil {
 		return fmt.Errorf("store revocation list %s: %w", list.Name, err)
 	}

@@ -17,8 +17,13 @@ import (
 	"github.com/rivenmoor/chainstore/internal/registry"
 )
 
-// RegistryTimeout bounds one registry request.
-const RegistryTimeout = 1500 * time.Millisecond
+const (
+	// RegistryTimeout bounds one registry request.
+	RegistryTimeout = 1500 * time.Millisecond
+	// ExtendedRegistryTimeout covers three slow syncs of the registry. A read waits for those too:
+	// for one of etcd's log, and for the two with which etcd commits an earlier write to its database.
+	ExtendedRegistryTimeout = 3 * RegistryTimeout
+)
 
 // storeRetryInterval counts towards P5, because a seal can wait until a disk's loss is stored.
 const storeRetryInterval = 3 * time.Second
@@ -50,6 +55,8 @@ type Tracker struct {
 	isStoreScheduled atomic.Bool
 	// failedRefreshCount counts the latest calls of RefreshMap that have got no version from the registry.
 	failedRefreshCount atomic.Int64
+	// isTimeoutExtended is true during a call of RunWithExtendedTimeout.
+	isTimeoutExtended atomic.Bool
 
 	// mutex serializes the changes of snapshot.
 	mutex sync.Mutex
@@ -70,6 +77,21 @@ func NewTracker(config Config) *Tracker {
 
 // Snapshot returns the current topology.
 func (t *Tracker) Snapshot() *Snapshot { return t.snapshot.Load() }
+
+// SelectRegistryTimeout returns the timeout for a request that brings the map or the history up to date.
+func (t *Tracker) SelectRegistryTimeout() time.Duration {
+	if t.isTimeoutExtended.Load() {
+		return ExtendedRegistryTimeout
+	}
+	return RegistryTimeout
+}
+
+// RunWithExtendedTimeout makes SelectRegistryTimeout return ExtendedRegistryTimeout until action returns. Calls must not overlap.
+func (t *Tracker) RunWithExtendedTimeout(action func() error) error {
+	t.isTimeoutExtended.Store(true)
+	defer t.isTimeoutExtended.Store(false)
+	return action()
+}
 
 // Close closes every peer.
 func (t *Tracker) Close() {
@@ -182,7 +204,7 @@ func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool, err error) {
 // registry that was rolled back. It fails if the registry is not initialized.
 func (t *Tracker) RefreshMap() error {
 	known := t.Snapshot()
-	version, err := t.Registry.LatestNumber(registry.MapStream, RegistryTimeout)
+	version, err := t.Registry.LatestNumber(registry.MapStream, t.SelectRegistryTimeout())
 	if err != nil || version == 0 {
 		t.failedRefreshCount.Add(1)
 	} else {
@@ -216,7 +238,7 @@ func (t *Tracker) LacksRegistry() bool { return t.failedRefreshCount.Load() >= 2
 
 // readMap returns the registry's first map from version on.
 func (t *Tracker) readMap(version uint64) (*cluster.Map, error) {
-	entries, err := t.Registry.Read(registry.MapStream, version, 1, RegistryTimeout)
+	entries, err := t.Registry.Read(registry.MapStream, version, 1, t.SelectRegistryTimeout())
 	if err != nil || len(entries) == 0 {
 		return nil, errors.Join(fmt.Errorf("cluster map version %d is unreadable", version), err)
 	}
@@ -239,7 +261,7 @@ func (t *Tracker) restoreMap(known, committed *cluster.Map) error {
 }
 
 func (t *Tracker) appendMap(m *cluster.Map) (isStored bool, err error) {
-	return t.Registry.Append(registry.MapStream, registry.Entry{Number: m.Version, Value: m.Encode()}, RegistryTimeout)
+	return t.Registry.Append(registry.MapStream, registry.Entry{Number: m.Version, Value: m.Encode()}, t.SelectRegistryTimeout())
 }
 
 // CommitMap makes next the successor of the registry's latest map, and reports
