@@ -1,8 +1,11 @@
-# An object was listed as `unreadable` while an unused segment still had its record
+# An object was listed as `unreadable` while a server was rebuilding its catalog
 
-- **Found by** seed 5306143 of `TestSeeds`, and examined by a model. **Open.** The history checker reports `P2: object "load/objects/0/2" has two values`.
-- **What happened.** Three faults damaged the same block of a pack on all three servers. The third server still had those batches in unused segments, and had just restarted with a corrupt catalog.
-  A listing returned the object with only its name, as the client does for an `unreadable` one. 21 ms later the head had restored the pack, and a conflicting put got the object's true size and checksum.
-- **Cause.** No second value was stored or returned. The history's recorder drops `IsUnreadable`, so the checker reads such an entry as an empty object.
-  R8 allows that entry once the damage of an index is found. But `completePage` means to fail while a server may still have the index, and a peer's lookup apparently ignores its unused segments. That last step was not confirmed.
-- **Not fixed.** Either the listing should be `unavailable` until the unused segments have been searched, or the checker should accept the entry while every indexed copy is damaged. The checker is unchanged. The seed was not run on v0.6.
+- **Found by:** seed 5306143 of `TestSeeds`, and examined by a model. The history checker reported `P2: object "load/objects/0/2" has two values`.
+- **How it showed:** Three faults damaged the same block of a pack on all three servers. The third server still had those batches in unused segments, and had just restarted with a corrupt catalog.
+  A listing returned the object with only its name, as `unreadable`. 21 ms later the head had restored the pack from those segments.
+- **Cause:** The listing was wrong, not the checker. It may call an object `unreadable` only if no server can have its index, but it counted each server that answered.
+  The third one answered without the name, with a gap over its batch and with `has_all_disks=false`. A lookup of the single name already took that for no evidence.
+- **Wrong guess:** That a lookup ignores unused segments. A server with such a segment fails the lookup, and so was never counted.
+- **Fix:** The listing is `unavailable` while a server has an unwaived gap over the batch and has not read all its disks, unless the range was declared lost. The checker is unchanged.
+- **Test:** Four cases of `TestObjectIsListedAsUnreadableOnlyIfNoServerCanHaveItsIndex`. On the commit that showed it, the seed passes with the fix: the same listing returns the true description 42 ms later.
+- **Cost:** If that server's disk has failed for good, such a listing waits until the disk or the range is declared lost, as a read of the object does.

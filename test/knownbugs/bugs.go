@@ -99,7 +99,6 @@ var openBugs = []bug{
 	{id: "reads-1", script: "limits_read_overload_stops_appends", isSlow: true},
 	{id: "lookup-1", script: "fixoverload_slow_lookup_abandons_every_dial", isSlow: true},
 	{id: "frames-1", unreproduced: "about 2 of 250 seeds of TestStreamsWaitForNoPausedServer show it, and each change of the code selects others"},
-	{id: "seed-5306143", unreproduced: "only that seed has shown it, and a schedule changes with the code"},
 	{id: "generation-1", unreproduced: "it was found by reading, and no script is written yet"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
 	{id: "spool-1", script: "fixlate_spool_restored_in_place_reports_false_loss", isSlow: true},

@@ -193,6 +193,7 @@ func TestWaiverCoversOnlyTheUnknownNamesOfItsLoss(t *testing.T) {
 }
 
 func TestObjectIsListedAsUnreadableOnlyIfNoServerCanHaveItsIndex(t *testing.T) {
+	firstHalf, secondHalf := rangeset.Range{End: logBytes / 2}, rangeset.Range{Start: logBytes / 2, End: logBytes}
 	declared := []cluster.LostRange{{Epoch: 1, Range: rangeset.Range{End: logBytes}}}
 	for _, testCase := range []struct {
 		name             string
@@ -204,6 +205,10 @@ func TestObjectIsListedAsUnreadableOnlyIfNoServerCanHaveItsIndex(t *testing.T) {
 		{name: "index on the peer", peer: fakeServer{hasEntry: true}, expectedReadable: true},
 		{name: "no index on the peer", peer: fakeServer{hasEntry: true, isEntryUnreadable: true}},
 		{name: "peer that skips the run", peer: fakeServer{}},
+		{name: "peer has lost the batch", peer: fakeServer{missing: firstHalf}},
+		{name: "peer may find the batch", peer: fakeServer{missing: firstHalf, lacksDisk: true}, expectedError: protocol.Unavailable},
+		{name: "peer may find the batch after a declaration", peer: fakeServer{missing: firstHalf, lacksDisk: true}, lostRanges: declared},
+		{name: "peer may find other batches", peer: fakeServer{missing: secondHalf, lacksDisk: true}},
 		{name: "peer is down", peer: fakeServer{isDown: true}, expectedError: protocol.Unavailable},
 		{name: "peer is down after a declaration", peer: fakeServer{isDown: true}, lostRanges: declared},
 	} {

@@ -14,7 +14,7 @@ func hasUnreadableEntry(entries []record.Entry) bool {
 }
 
 // completePage replaces the unreadable entries of page with those that responses have of the same names.
-// It fails if a server that has not answered may have the index of one.
+// It fails if a server that has not answered, or has not read all its disks, may have the index of one.
 func (f *Finder) completePage(page Result, responses []protocol.LookupResponse) (Result, error) {
 	snapshot := f.Topology.Snapshot()
 	for index := range page.Entries {
@@ -28,9 +28,17 @@ func (f *Finder) completePage(page Result, responses []protocol.LookupResponse) 
 				*entry = response.Entries[position]
 			}
 		}
-		if entry.IsUnreadable() && len(responses) <= len(snapshot.Peers) && !snapshot.Chain.ListLostRanges(entry.Location.Log.Number).Contains(entry.Location.Batch) {
-			return Result{}, protocol.Errorf(protocol.Unavailable, "the index of a listed object is damaged on every server that answers")
+		mayHaveIndex := func(response protocol.LookupResponse) bool { return mayFindBatch(&response, &entry.Location) }
+		isUncertain := len(responses) <= len(snapshot.Peers) || slices.ContainsFunc(responses, mayHaveIndex)
+		if entry.IsUnreadable() && isUncertain && !snapshot.Chain.ListLostRanges(entry.Location.Log.Number).Contains(entry.Location.Batch) {
+			return Result{}, protocol.Errorf(protocol.Unavailable, "the index of a listed object is damaged on every server that answers and has indexed it")
 		}
 	}
 	return page, nil
+}
+
+// mayFindBatch reports whether the batch of location is in an unwaived gap of a server that may still find it, as during a catalog rebuild.
+func mayFindBatch(response *protocol.LookupResponse, location *record.Location) bool {
+	gaps := findLogRanges(response.Gaps, location.Log.Number).Subtract(findLogRanges(response.Waived, location.Log.Number))
+	return !response.HasAllDisks && slices.ContainsFunc(gaps, location.Batch.Overlaps)
 }
