@@ -87,6 +87,11 @@ func allocateAligned(capacity int) []byte {
 	if capacity < Alignment {
 		return make([]byte, capacity)
 	}
+	// The runtime aligns whole pages, but does not promise it.
+	pages := make([]byte, (capacity+Alignment-1)/Alignment*Alignment)
+	if uintptr(unsafe.Pointer(unsafe.SliceData(pages)))%Alignment == 0 {
+		return pages[:capacity:capacity]
+	}
 	return alignSlice(make([]byte, capacity+Alignment), Alignment, capacity)
 }
 

@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"runtime"
 	"testing"
 	"unsafe"
 )
@@ -50,4 +51,17 @@ func TestReleaseWithoutReferencePanics(t *testing.T) {
 		}
 	}()
 	new(Buffer).Release()
+}
+
+func TestAlignmentCostsNoFurtherPage(t *testing.T) {
+	const count = 1000
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range count {
+		Get(Alignment)
+	}
+	runtime.ReadMemStats(&after)
+	if actual := (after.TotalAlloc - before.TotalAlloc) / count; actual > Alignment*5/4 {
+		t.Errorf("a buffer of %d bytes allocates %d, expected at most a quarter more", Alignment, actual)
+	}
 }
