@@ -26,7 +26,7 @@ const (
 
 // request is a message for the head or the tail of a chain.
 type request interface {
-	// describe returns the frame type, the payload or nil, and the number of data
+	// describe returns the frame type, the payload, which may be nil or borrowed, and the number of data
 	// bytes in the request or its response.
 	describe() (requestType protocol.Type, payload *buffer.Buffer, sizeBytes int)
 	// encode returns the body without the payload. It is valid until the next call.
@@ -389,12 +389,9 @@ func (e *exchange) requestProjection() {
 func (e *exchange) startAttempt(projection *cluster.Projection) {
 	o := e.operation
 	requestType, payload, _ := e.request.describe()
-	if payload != nil {
-		payload.Retain()
-	}
 	prefix := e.request.encode(projection.ID(), e.isAmbiguous)
 	conn := o.client.pool.acquireForTransfer(selectMember(projection, e.role).Address, e.measureTransferBytes())
-	e.call = o.client.pool.startOn(conn, admission.ExtractTag(o.ctx), requestType, prefix, payload, o.signal)
+	e.call = o.client.pool.startOn(conn, admission.ExtractTag(o.ctx), requestType, prefix, payload.Share(), o.signal)
 	e.epoch = projection.Epoch
 }
 
@@ -527,10 +524,7 @@ func (o *operation) callDirect(r request) error {
 		return err
 	}
 	requestType, payload, _ := r.describe()
-	if payload != nil {
-		payload.Retain()
-	}
-	body, err := o.callServer(o.client.direct.address, requestType, r.encode(o.client.direct.epoch, false), payload, o.deadline)
+	body, err := o.callServer(o.client.direct.address, requestType, r.encode(o.client.direct.epoch, false), payload.Share(), o.deadline)
 	if err != nil {
 		return o.classifyFailure(err)
 	}

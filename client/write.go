@@ -110,7 +110,8 @@ func (c *Client) Write(ctx context.Context, file string, offset int64, data []by
 	return c.writeBytes(ctx, write, data, appendOptions{})
 }
 
-// writeBytes copies data, because an abandoned attempt may be sent after the call returns.
+// writeBytes borrows data. Each attempt sends a copy, because an abandoned one may be sent after the call returns.
+// That copy returns to its pool while it is still cached, and a queued write has none.
 func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byte, settings appendOptions) (Receipt, error) {
 	if len(data) > MaxBlobBytes {
 		return Receipt{}, protocol.Errorf(ErrTooLarge, "length is %d bytes, the limit is %d", len(data), MaxBlobBytes)
@@ -122,9 +123,7 @@ func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byt
 		}
 		defer c.pending.release(len(data))
 	}
-	payload := buffer.Copy(data)
-	defer payload.Release()
-	return c.writeRecord(ctx, write, payload, settings)
+	return c.writeRecord(ctx, write, buffer.Borrow(data), settings)
 }
 
 // writeRecord completes record from payload, which may be nil, and stores it. It assigns

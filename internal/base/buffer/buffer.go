@@ -27,7 +27,7 @@ type Buffer struct {
 	// Bytes may be resliced by the holder of the only reference.
 	Bytes []byte
 
-	// A buffer has either storage, which returns to a pool, or release.
+	// A buffer has either storage, which returns to a pool, or release. A borrowed one has neither.
 	storage        []byte
 	release        func()
 	referenceCount atomic.Int32
@@ -56,6 +56,20 @@ func Copy(data []byte) *Buffer {
 func (b *Buffer) Retain() *Buffer {
 	b.referenceCount.Add(1)
 	return b
+}
+
+// Borrow returns a buffer for data that its caller does not own. It is neither retained nor released. See Share.
+func Borrow(data []byte) *Buffer { return &Buffer{Bytes: data} }
+
+// Share returns one reference to the content of b: a copy if b is borrowed, and nil if b is nil.
+func (b *Buffer) Share() *Buffer {
+	switch {
+	case b == nil:
+		return nil
+	case b.storage == nil && b.release == nil:
+		return Copy(b.Bytes)
+	}
+	return b.Retain()
 }
 
 // Release drops a reference. It does nothing if b is nil.

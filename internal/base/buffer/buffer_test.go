@@ -65,3 +65,17 @@ func TestAlignmentCostsNoFurtherPage(t *testing.T) {
 		t.Errorf("a buffer of %d bytes allocates %d, expected at most a quarter more", Alignment, actual)
 	}
 }
+
+func TestShareCopiesOnlyBorrowedData(t *testing.T) {
+	data := []byte("ACGT")
+	shared := Borrow(data).Share()
+	defer shared.Release()
+	clear(data)
+	if actual := string(shared.Bytes); actual != "ACGT" {
+		t.Errorf("content = %q after the lender's change, expected \"ACGT\"", actual)
+	}
+	if shared.Share() != shared {
+		t.Error("Share copied a pooled buffer, expected another reference")
+	}
+	shared.Release()
+}
