@@ -101,8 +101,8 @@ func TestBacklogIsSentOldestFirstAcrossChains(t *testing.T) {
 			t.Errorf("max_lead=%v duration=%v writes=%d, expected at most %v, the rate of 3 chains and %d", maxLead, duration, m.countWrites(), 2*windowDelay, appendCount)
 		}
 		for id := range m.chains {
-			if w := &c.topology.findChain(uint32(id)).smallWindow; w.inFlightBytes != 0 || len(w.waiters) != 0 {
-				t.Errorf("chain %d: in_flight_bytes=%d waiters=%d at the end, expected 0", id, w.inFlightBytes, len(w.waiters))
+			if w := &c.topology.findChain(uint32(id)).smallWindow; w.inFlightBytes != 0 || w.countWaiters() != 0 {
+				t.Errorf("chain %d: in_flight_bytes=%d waiters=%d at the end, expected 0", id, w.inFlightBytes, w.countWaiters())
 			}
 		}
 	})

@@ -357,14 +357,9 @@ func (e *exchange) watchIfRefused(now time.Time) (wakeTime time.Time) {
 func (e *exchange) wait(wakeTime time.Time) {
 	o := e.operation
 	isPrompt := e.isInFlight() && e.late == nil || e.memberRead.tailDelay > 0
-	if e.isQueued() && !e.isWaiter {
-		now := o.client.runtime.Now()
-		remaining := e.probeDelay - now.Sub(e.queueTime).Abs()
-		isPrompt, wakeTime = remaining > 0, earlierTime(wakeTime, now.Add(remaining))
-	}
 	if !isPrompt && !e.isWaiter {
 		e.isWaiter = true
-		e.chain.waiters.add(e.class, o.signal)
+		e.chain.waiters.add(e.class, o)
 		return
 	}
 	o.waitForEvent(earlierTime(wakeTime, o.findRerouteTime()), e.isInFlight())
@@ -373,7 +368,7 @@ func (e *exchange) wait(wakeTime time.Time) {
 func (e *exchange) stopWaiting() {
 	if e.isWaiter {
 		e.isWaiter = false
-		e.chain.waiters.remove(e.class, e.operation.signal)
+		e.chain.waiters.remove(e.class, e.operation)
 	}
 }
 

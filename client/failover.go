@@ -152,7 +152,7 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 		return f.isExcluded(rank) || index >= 0 && now.Sub(f.candidates[index].leaveTime).Abs() < moveInterval
 	}}
 	// The searcher may be queued behind refused attempts, and then has no suspicion.
-	if suspected.refusal != causeStall && !c.isParked || c.chain.waiters.isSearcher(c.class, f.operation.signal) {
+	if suspected.refusal != causeStall && !c.isParked || c.chain.waiters.isSearcher(c.class, f.operation) {
 		request.searcher = f.operation.signal
 	}
 	rank, retryTime := f.router.findAlternative(request, now)

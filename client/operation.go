@@ -34,6 +34,8 @@ type operation struct {
 	isWrite bool
 	// route is set during a call that errRerouted may end.
 	route route
+	// waiterIndex is the index in the chainWaiters that has the operation, whose mutex guards it.
+	waiterIndex int
 }
 
 func (c *Client) startOperation(ctx context.Context) *operation {

@@ -122,6 +122,9 @@ func (e *exchange) acquireWindow(now time.Time) bool {
 	}
 	o := e.operation
 	wasQueued := e.isQueued()
+	if !wasQueued {
+		e.slot.isMovable = e.class != classFixed
+	}
 	if !e.window.acquire(&e.slot, o, e.sizeBytes, now) {
 		if !wasQueued {
 			e.queueTime = now

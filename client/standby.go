@@ -20,16 +20,20 @@ type standby struct {
 	slot  windowSlot
 }
 
+func (s *standby) isGranted(sizeBytes int) bool {
+	return s.chain.selectWindow(sizeBytes).isGranted(&s.slot)
+}
+
 // balanceBacklog queues an append at further chains, and moves it to the first that has
 // room. Every queue is ordered by age, so a client sends its oldest append next, and no chain
-// idles while another is behind. It returns the time by which it must be called again.
+// idles while another is behind. The oldest append of a queue does that, and the next one follows it. It returns the time by which it must be called again.
 func (f *failover) balanceBacklog(now time.Time) (wakeTime time.Time) {
 	if !f.candidates[f.active].isQueued() {
 		f.releaseStandbys()
 		return noWakeTime
 	}
 	wakeTime = f.addDueStandbys(now)
-	index := slices.IndexFunc(f.standbys, func(s standby) bool { return s.chain.selectWindow(f.sizeBytes).isGranted(&s.slot) })
+	index := slices.IndexFunc(f.standbys, func(s standby) bool { return s.isGranted(f.sizeBytes) })
 	if index < 0 {
 		return wakeTime
 	}
@@ -49,6 +53,9 @@ func (f *failover) balanceBacklog(now time.Time) (wakeTime time.Time) {
 // since every server may be paused. The interval between failed tries doubles.
 func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
+	if !c.window.startBalancing(&c.slot) {
+		return noWakeTime
+	}
 	headDelay := c.window.estimateHeadDelay(now)
 	if c.progress.current+headDelay == 0 {
 		c.window.watchAdvance(&c.slot)
@@ -66,12 +73,15 @@ func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 			c.window.watchAdvance(&c.slot)
 			return noWakeTime
 		}
-		if !c.window.hasBacklog() || !f.addStandby(now) {
+		if !f.addStandby(now) {
 			if !now.Before(f.standbyRetryTime) {
 				f.standbyBackoff = max(2*f.standbyBackoff, minStandbyBackoff)
 				f.standbyRetryTime = now.Add(f.standbyBackoff)
 			}
 			return f.standbyRetryTime
+		}
+		if f.standbys[len(f.standbys)-1].isGranted(f.sizeBytes) {
+			break
 		}
 	}
 	return noWakeTime

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/indexedheap"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // waiterClass selects the events that wake a call.
@@ -27,41 +26,46 @@ const (
 // which looks for another chain on behalf of the rest. It is safe for concurrent use.
 type chainWaiters struct {
 	mutex   sync.Mutex
-	classes [classCount]signalSet
+	classes [classCount][]*operation
 }
 
-func (w *chainWaiters) add(class waiterClass, signal platform.Signal) {
+// add takes an operation that waits for no other chain.
+func (w *chainWaiters) add(class waiterClass, o *operation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.classes[class].add(signal)
+	o.waiterIndex = len(w.classes[class])
+	w.classes[class] = append(w.classes[class], o)
 }
 
 // remove wakes the successor of a searcher.
-func (w *chainWaiters) remove(class waiterClass, signal platform.Signal) {
+func (w *chainWaiters) remove(class waiterClass, o *operation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	set := &w.classes[class]
-	wasSearcher := class != classFixed && set.signals[0] == signal
-	set.remove(signal)
-	if wasSearcher && len(set.signals) > 0 {
-		set.signals[0].Notify()
+	members := w.classes[class]
+	lastIndex := len(members) - 1
+	last := members[lastIndex]
+	last.waiterIndex = o.waiterIndex
+	members[o.waiterIndex] = last
+	members[lastIndex] = nil
+	w.classes[class] = members[:lastIndex]
+	if class != classFixed && o.waiterIndex == 0 && last != o {
+		last.signal.Notify()
 	}
 }
 
-func (w *chainWaiters) isSearcher(class waiterClass, signal platform.Signal) bool {
+func (w *chainWaiters) isSearcher(class waiterClass, o *operation) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	signals := w.classes[class].signals
-	return len(signals) > 0 && signals[0] == signal
+	return len(w.classes[class]) > 0 && w.classes[class][0] == o
 }
 
 // notifySearchers reports a new suspicion.
 func (w *chainWaiters) notifySearchers() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, set := range w.classes[classSmallMovable:] {
-		if len(set.signals) > 0 {
-			set.signals[0].Notify()
+	for _, members := range w.classes[classSmallMovable:] {
+		if len(members) > 0 {
+			members[0].signal.Notify()
 		}
 	}
 }
@@ -75,8 +79,10 @@ func (w *chainWaiters) notifyAll() { w.notifyFrom(classFixed) }
 func (w *chainWaiters) notifyFrom(first waiterClass) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for index := first; index < classCount; index++ {
-		w.classes[index].notify()
+	for _, members := range w.classes[first:] {
+		for _, o := range members {
+			o.signal.Notify()
+		}
 	}
 }
 

@@ -39,9 +39,9 @@ type sendWindow struct {
 	estimate      throughput.Window
 	minBytes      int
 	inFlightBytes int
-	waiters       indexedheap.Heap[*windowWaiter]
-	// advanceWatchers are notified of the next receipt.
-	advanceWatchers signalSet
+	// movableWaiters has the appends that may also wait at other chains, and waiters has the rest. Only the
+	// first of movableWaiters looks for such chains, so the others sleep. See journal/client-cost.md.
+	waiters, movableWaiters indexedheap.Heap[*windowWaiter]
 	// slotCounts has the number of held or queued slots of each caller of a gateway. A caller's
 	// first write does not wait, so no other caller's backlog delays it.
 	slotCounts map[admission.Tag]int
@@ -59,6 +59,7 @@ type windowSlot struct {
 	sizeBytes int
 	tag       admission.Tag
 	isHeld    bool
+	isMovable bool
 	mark      throughput.Mark
 	waiter    *windowWaiter
 }
@@ -67,6 +68,10 @@ type windowSlot struct {
 type windowWaiter struct {
 	// operation is read only where it never changes.
 	operation *operation
+	// startTime is the operation's. The write has waited in this queue since queueTime.
+	startTime, queueTime time.Time
+	// isBalancing is true while the write looks for further queues without being notified.
+	isBalancing bool
 	// sizeBytes becomes zero if the waiter is granted without bytes.
 	sizeBytes int
 	// index is the position in the heap, or -1 once the bytes are granted.
@@ -101,18 +106,19 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 		isCallersFirst = w.addSlotCount(slot.tag, 1) == 1
 	}
 	switch {
-	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasCapacity()):
+	case slot.waiter == nil && (isCallersFirst || w.countWaiters() == 0 && w.hasCapacity()):
 		w.inFlightBytes += slot.sizeBytes
 	case slot.waiter == nil:
-		w.addWaiter(slot, o)
+		hadBacklog := w.hasBacklogLocked()
+		w.addWaiter(slot, o, now)
+		if !hadBacklog {
+			w.notifyBalancer()
+		}
 		return false
 	case slot.waiter.index >= 0:
 		return false
 	default:
 		w.inFlightBytes += slot.sizeBytes - slot.waiter.sizeBytes
-	}
-	if slot.waiter != nil {
-		w.advanceWatchers.remove(o.signal)
 	}
 	slot.waiter = nil
 	slot.isHeld = true
@@ -128,13 +134,30 @@ func (w *sendWindow) enqueue(slot *windowSlot, o *operation, payloadBytes int) {
 	slot.sizeBytes = payloadBytes + writeOverheadBytes
 	slot.tag = admission.ExtractTag(o.ctx)
 	w.addSlotCount(slot.tag, 1)
-	w.addWaiter(slot, o)
+	w.addWaiter(slot, o, time.Time{})
 	w.grantWaiters()
 }
 
-func (w *sendWindow) addWaiter(slot *windowSlot, o *operation) {
-	slot.waiter = &windowWaiter{operation: o, sizeBytes: slot.sizeBytes, initialActiveTime: w.activeTime}
-	heap.Push(&w.waiters, slot.waiter)
+func (w *sendWindow) addWaiter(slot *windowSlot, o *operation, now time.Time) {
+	slot.waiter = &windowWaiter{operation: o, startTime: o.startTime, queueTime: now, sizeBytes: slot.sizeBytes, initialActiveTime: w.activeTime}
+	heap.Push(w.selectQueue(slot), slot.waiter)
+}
+
+func (w *sendWindow) selectQueue(slot *windowSlot) *indexedheap.Heap[*windowWaiter] {
+	if slot.isMovable {
+		return &w.movableWaiters
+	}
+	return &w.waiters
+}
+
+func (w *sendWindow) countWaiters() int { return len(w.waiters) + len(w.movableWaiters) }
+
+// selectOldestQueue returns the queue of the oldest waiter, which must exist.
+func (w *sendWindow) selectOldestQueue() *indexedheap.Heap[*windowWaiter] {
+	if len(w.waiters) == 0 || len(w.movableWaiters) > 0 && w.movableWaiters[0].Precedes(w.waiters[0]) {
+		return &w.movableWaiters
+	}
+	return &w.waiters
 }
 
 // isGranted reports whether acquire will succeed for the queued slot.
@@ -151,14 +174,11 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if slot.waiter != nil {
-		w.advanceWatchers.remove(slot.waiter.operation.signal)
-	}
 	switch {
 	case slot.waiter == nil:
 		w.inFlightBytes -= slot.sizeBytes
 	case slot.waiter.index >= 0:
-		heap.Remove(&w.waiters, slot.waiter.index)
+		heap.Remove(w.selectQueue(slot), slot.waiter.index)
 	default:
 		w.inFlightBytes -= slot.waiter.sizeBytes
 	}
@@ -166,8 +186,6 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += max((latency-w.meanLatency)/4, (latency-w.meanLatency)/16)
 		w.advance(now.Add(-latency), now)
-		w.advanceWatchers.notify()
-		w.advanceWatchers = signalSet{}
 	}
 	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
@@ -177,14 +195,26 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 // grantWaiters reserves no bytes for a write that will fail for its deadline. Under an overload
 // most do, and the window would stay unused until each of them has woken in turn.
 func (w *sendWindow) grantWaiters() {
-	for len(w.waiters) > 0 && w.hasCapacity() {
-		granted := w.waiters[0]
-		heap.Pop(&w.waiters)
+	for w.countWaiters() > 0 && w.hasCapacity() {
+		granted, _ := heap.Pop(w.selectOldestQueue()).(*windowWaiter)
 		if granted.operation.isTooLateToSend(w.lastAdvance, w.meanLatency) {
 			granted.sizeBytes = 0
 		}
 		w.inFlightBytes += granted.sizeBytes
 		granted.operation.signal.Notify()
+	}
+	w.notifyBalancer()
+}
+
+// notifyBalancer wakes the first movable append once its first standby may be due soon.
+func (w *sendWindow) notifyBalancer() {
+	if len(w.movableWaiters) == 0 || !w.hasBacklogLocked() {
+		return
+	}
+	first := w.movableWaiters[0]
+	if !first.isBalancing && max(0, w.lastAdvance.Sub(first.queueTime))+w.meanLatency >= queueJoinDelays[0]/2 {
+		first.isBalancing = true
+		first.operation.signal.Notify()
 	}
 }
 
@@ -208,7 +238,11 @@ func (w *sendWindow) addSlotCount(tag admission.Tag, delta int) int {
 func (w *sendWindow) hasBacklog() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return len(w.waiters) > 0 && len(w.waiters)*w.waiters[0].sizeBytes >= minBacklogBytes
+	return w.hasBacklogLocked()
+}
+
+func (w *sendWindow) hasBacklogLocked() bool {
+	return w.countWaiters() > 0 && w.countWaiters()*(*w.selectOldestQueue())[0].sizeBytes >= minBacklogBytes
 }
 
 // recordProgress notes that a write in flight made progress from start to end. The time before start does not
@@ -217,6 +251,7 @@ func (w *sendWindow) recordProgress(start, end time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.advance(start, laterTime(w.lastAdvance, end))
+	w.notifyBalancer()
 }
 
 // advance adds the part of the time from start to end that follows lastAdvance. The caller holds mutex.
@@ -255,16 +290,24 @@ func (w *sendWindow) isAdvancing(maxDelay time.Duration, now time.Time) bool {
 	return now.Sub(w.lastAdvance).Abs() < maxDelay
 }
 
-// watchAdvance notifies the queued slot's operation of the next receipt.
+// startBalancing reports whether the queued slot is the first movable one of a backlog. Otherwise its operation is notified once it is.
+func (w *sendWindow) startBalancing(slot *windowSlot) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	slot.waiter.isBalancing = slot.isMovable && slot.waiter.index == 0 && w.hasBacklogLocked()
+	return slot.waiter.isBalancing
+}
+
+// watchAdvance reverts startBalancing until the queue advances.
 func (w *sendWindow) watchAdvance(slot *windowSlot) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.advanceWatchers.add(slot.waiter.operation.signal)
+	slot.waiter.isBalancing = false
 }
 
 // Precedes implements indexedheap.Element.
 func (w *windowWaiter) Precedes(other *windowWaiter) bool {
-	return w.operation.startTime.Before(other.operation.startTime)
+	return w.startTime.Before(other.startTime)
 }
 
 // SetHeapIndex implements indexedheap.Element.
