@@ -94,22 +94,21 @@ type exchange struct {
 	isAmbiguous bool
 }
 
-func (o *operation) newExchange(chain *chainView, r request) exchange {
+// open initializes the zero exchange. Copies of one would double the stack of every waiting call.
+func (e *exchange) open(o *operation, chain *chainView, r request) {
 	requestType, _, sizeBytes := r.describe()
-	serverRole := selectRole(requestType)
-	timer := o.client.router.getTimer(serverRole)
-	e := exchange{
-		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],
-		probeDelay: min(timer.SelectProbeDelay(sizeBytes), o.client.router.maxProbeDelay),
-		pollDelay:  o.client.topology.clusterMap.Load().FailureTimeout() / pollDelayDivisor,
-	}
+	e.operation, e.chain, e.request = o, chain, r
+	e.role, e.sizeBytes = selectRole(requestType), sizeBytes
+	e.breaker = &chain.breakers[e.role]
+	timer := o.client.router.getTimer(e.role)
+	e.probeDelay = min(timer.SelectProbeDelay(sizeBytes), o.client.router.maxProbeDelay)
+	e.pollDelay = o.client.topology.clusterMap.Load().FailureTimeout() / pollDelayDivisor
 	if chain.projection.Load() == nil {
 		e.pollDelay = firstPollDelay
 	}
 	if requestType == protocol.TypeWrite {
 		e.window = chain.selectWindow(sizeBytes)
 	}
-	return e
 }
 
 func (e *exchange) isInFlight() bool { return e.call.Call != nil }
@@ -473,7 +472,8 @@ func (o *operation) callChain(chainID uint32, r request) (isAmbiguous bool, err 
 			return false, err
 		}
 	}
-	e := o.newExchange(c.topology.findChain(chainID), r)
+	var e exchange
+	e.open(o, c.topology.findChain(chainID), r)
 	err = e.run()
 	e.close()
 	isFenced := e.err != nil && e.err.IsFenced

@@ -26,7 +26,7 @@ type failover struct {
 	sizeBytes int
 	ranking   []uint32
 
-	candidates []candidate
+	candidates []*candidate
 	// active indexes candidates.
 	active int
 	// standbys is empty unless the active candidate is queued.
@@ -51,8 +51,7 @@ func (o *operation) callRanking(ranking []uint32, r request) (isAmbiguous bool, 
 	f := failover{operation: o, router: o.client.router, request: r, sizeBytes: sizeBytes, ranking: ranking}
 	err = f.run()
 	f.releaseStandbys()
-	for index := range f.candidates {
-		c := &f.candidates[index]
+	for _, c := range f.candidates {
 		c.close()
 		f.router.releaseChain(c.chain, sizeBytes)
 		isAmbiguous = isAmbiguous || c.isAmbiguous
@@ -68,8 +67,7 @@ func (f *failover) run() error {
 	for ; ; now = o.client.runtime.Now() {
 		wakeTime := noWakeTime
 		var progressTime time.Duration
-		for index := range f.candidates {
-			c := &f.candidates[index]
+		for _, c := range f.candidates {
 			wakeTime = earlierTime(wakeTime, c.collect(now))
 			progressTime += c.measureProgressTime()
 			switch {
@@ -88,7 +86,7 @@ func (f *failover) run() error {
 		if f.candidates[f.active].shouldReroute(now) {
 			return errRerouted
 		}
-		if active := &f.candidates[f.active]; !active.isDone {
+		if active := f.candidates[f.active]; !active.isDone {
 			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
 		} else {
 			f.router.avoidChain(active.chain, causeFull, now)
@@ -114,7 +112,7 @@ func (c *candidate) expireRefusal(now time.Time) (wakeTime time.Time) {
 
 // findSuspicion returns the reason for the append to leave its active chain, if any.
 func (f *failover) findSuspicion(now time.Time) suspicion {
-	c := &f.candidates[f.active]
+	c := f.candidates[f.active]
 	refusal := suspicion{since: c.failureTime, refusal: causeFailure}
 	switch {
 	case c.isInFlight():
@@ -141,7 +139,7 @@ func (f *failover) findSuspicion(now time.Time) suspicion {
 // leaveIfSuspected moves the append once another chain is known to do better. A stalled head first gets
 // the time to hand the append back. It returns the time by which it must be called again.
 func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
-	c := &f.candidates[f.active]
+	c := f.candidates[f.active]
 	suspected := f.findSuspicion(now)
 	if suspected.isZero() {
 		return noWakeTime
@@ -194,7 +192,7 @@ func (f *failover) activateRank(rank int, now time.Time) {
 }
 
 func (f *failover) findCandidate(rank int) (index int) {
-	return slices.IndexFunc(f.candidates, func(c candidate) bool { return c.rank == rank })
+	return slices.IndexFunc(f.candidates, func(c *candidate) bool { return c.rank == rank })
 }
 
 // activateNext makes an untried chain active, or else the next tried one that can
@@ -222,7 +220,8 @@ func (f *failover) activate(index int, now time.Time) {
 
 func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {
 	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, isExcluded)
-	added := candidate{exchange: f.operation.newExchange(chain, f.request), rank: rank}
+	added := &candidate{rank: rank}
+	added.open(f.operation, chain, f.request)
 	added.pollDelay = movablePollDelay
 	added.class = classSmallMovable
 	if f.sizeBytes >= placement.LargeBlobBytes {
@@ -232,8 +231,8 @@ func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {
 }
 
 func (f *failover) countInFlight() (count int) {
-	for index := range f.candidates {
-		if f.candidates[index].isInFlight() {
+	for _, c := range f.candidates {
+		if c.isInFlight() {
 			count++
 		}
 	}
@@ -243,7 +242,7 @@ func (f *failover) countInFlight() (count int) {
 func (f *failover) findIdleCandidate() int {
 	for distance := 1; distance < len(f.candidates); distance++ {
 		index := (f.active + distance) % len(f.candidates)
-		if c := &f.candidates[index]; !c.isDone && !c.isInFlight() {
+		if c := f.candidates[index]; !c.isDone && !c.isInFlight() {
 			return index
 		}
 	}
@@ -251,5 +250,5 @@ func (f *failover) findIdleCandidate() int {
 }
 
 func (f *failover) isEveryChainFull() bool {
-	return !slices.ContainsFunc(f.candidates, func(c candidate) bool { return !c.isDone })
+	return !slices.ContainsFunc(f.candidates, func(c *candidate) bool { return !c.isDone })
 }

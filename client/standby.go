@@ -52,7 +52,7 @@ func (f *failover) balanceBacklog(now time.Time) (wakeTime time.Time) {
 // addDueStandbys returns when the next one is due. A queue that stands still gets none,
 // since every server may be paused. The interval between failed tries doubles.
 func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
-	c := &f.candidates[f.active]
+	c := f.candidates[f.active]
 	if !c.window.startBalancing(&c.slot) {
 		return noWakeTime
 	}
