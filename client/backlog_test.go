@@ -212,3 +212,21 @@ func TestBacklogBehindASlowHeadJoinsASecondQueueAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogWakesEachAppendOnlyNearItsTurn(t *testing.T) {
+	const appendCount, maxWaitsPerAppend = 2000, 5
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 3, func(m *mockCluster, _ *Client) {
+		counter := &wakeCounter{Runtime: m.process}
+		c, err := New(platform.Inject(Config{Endpoints: listAddresses(listServers(m.clusterMap))}, counter, m.sockets))
+		m.requireSuccess(err)
+		m.warmUp(c)
+		for id := range m.chains {
+			m.limitWriteRate(id, 10*time.Millisecond)
+		}
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) { m.appendText(c, "camera", blob) })
+		if counter.waitCount > maxWaitsPerAppend*appendCount {
+			t.Errorf("%d appends waited %d times, expected at most %d times each", appendCount, counter.waitCount, maxWaitsPerAppend)
+		}
+	})
+}
