@@ -220,7 +220,12 @@ func (f *failover) activate(index int, now time.Time) {
 
 func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {
 	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, isExcluded)
-	added := &candidate{rank: rank}
+	added := f.operation.spareCandidate
+	if added == nil {
+		added = &candidate{}
+	}
+	f.operation.spareCandidate = nil
+	added.rank = rank
 	added.open(f.operation, chain, f.request)
 	added.pollDelay = movablePollDelay
 	added.class = classSmallMovable

@@ -36,15 +36,22 @@ type operation struct {
 	route route
 	// waiterIndex is the index in the chainWaiters that has the operation, whose mutex guards it.
 	waiterIndex int
+	// spareCandidate, unless nil, is unused memory.
+	spareCandidate *candidate
 }
 
 func (c *Client) startOperation(ctx context.Context) *operation {
-	now := c.runtime.Now()
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		deadline = now.Add(c.timeout)
+	o := &operation{signal: c.runtime.NewSignal()}
+	o.start(ctx, c)
+	return o
+}
+
+// start initializes an operation that has only its signal.
+func (o *operation) start(ctx context.Context, c *Client) {
+	o.ctx, o.client, o.startTime = ctx, c, c.runtime.Now()
+	if o.deadline, o.isDeadlineFixed = ctx.Deadline(); !o.isDeadlineFixed {
+		o.deadline = o.startTime.Add(c.timeout)
 	}
-	return &operation{ctx: ctx, client: c, signal: c.runtime.NewSignal(), startTime: now, deadline: deadline, isDeadlineFixed: hasDeadline}
 }
 
 // startOptionalOperation is startOperation for a request that only saves work. It ends after

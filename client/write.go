@@ -129,7 +129,10 @@ func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byt
 // writeRecord completes record from payload, which may be nil, and stores it. It assigns
 // a request ID unless the record has one.
 func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
-	r := &writeRequest{WriteRequest: protocol.WriteRequest{IsPinned: settings.isPinned, Record: write}, payload: payload}
+	call := c.acquireWriteCall()
+	defer c.releaseWriteCall(call)
+	o, r := &call.operation, &call.request
+	r.Record, r.IsPinned, r.payload = write, settings.isPinned, payload
 	if r.Request.Sequence == 0 {
 		c.sequencer.assign(&r.Record)
 		defer c.sequencer.finish(r.Request.Sequence)
@@ -144,7 +147,9 @@ func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *
 	if settings.hasChecksum && settings.checksum != r.Checksum {
 		return Receipt{}, protocol.Errorf(ErrChecksumMismatch, "data has checksum %v, expected %v", r.Checksum, settings.checksum)
 	}
-	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings); err != nil {
+	o.start(ctx, c)
+	o.spareCandidate = &call.firstCandidate
+	if isAmbiguous, err := o.routeWrite(r, settings); err != nil {
 		// No manifest points to a blob without a receipt, so its attempts cannot create the object.
 		isObjectBlob := settings.placementName != ""
 		return Receipt{}, reportAmbiguity(err, isAmbiguous && !isObjectBlob)

@@ -16,7 +16,7 @@ func (System) Now() time.Time { return time.Now() }
 func (System) Go(task func()) { go task() }
 
 // NewSignal implements Runtime.
-func (System) NewSignal() Signal { return make(channelSignal, 1) }
+func (System) NewSignal() Signal { return &systemSignal{channelSignal: make(channelSignal, 1)} }
 
 // Uint64 implements Runtime with the ChaCha8 generator that the Go runtime
 // seeds from the operating system.
@@ -31,18 +31,40 @@ func (s channelSignal) Notify() {
 	}
 }
 
-func (s channelSignal) Wait(ctx context.Context, timeout time.Duration) bool {
-	var expiry <-chan time.Time
-	if timeout != NoTimeout {
-		timer := time.NewTimer(timeout)
-		defer timer.Stop()
-		expiry = timer.C
-	}
+type systemSignal struct {
+	channelSignal
+	// timer is nil until the first wait with a timeout, and stopped between waits.
+	timer *time.Timer
+}
+
+func (s *systemSignal) Wait(ctx context.Context, timeout time.Duration) bool {
 	select {
-	case <-s:
+	case <-s.channelSignal:
 		return true
+	default:
+	}
+	var expiry <-chan time.Time
+	switch {
+	case timeout <= 0:
+		return false
+	case timeout == NoTimeout:
+	case s.timer == nil:
+		s.timer = time.NewTimer(timeout)
+		expiry = s.timer.C
+	default:
+		s.timer.Reset(timeout)
+		expiry = s.timer.C
+	}
+	isNotified := false
+	select {
+	case <-s.channelSignal:
+		isNotified = true
 	case <-expiry:
+		return false
 	case <-ctx.Done():
 	}
-	return false
+	if expiry != nil {
+		s.timer.Stop()
+	}
+	return isNotified
 }
