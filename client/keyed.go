@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -97,7 +96,7 @@ func (k *keyedAppend) sendBlob() (err error) {
 // returns the answer that the append would now get, which a competing attempt may have decided.
 func (k *keyedAppend) forwardKey() error {
 	var space spaceRequest
-	if _, err := k.callChainWithSpace(k.client.topology.clusterMap.Load(), k.rankChains, &space); err != nil {
+	if _, err := k.callChainWithSpace(k.client.topology.clusterMap.Load(), string(k.request.Key[:]), &space); err != nil {
 		return err
 	}
 	_, err := k.callChain(k.chainID, k.newForward(space.chainID))
@@ -130,10 +129,6 @@ func (k *keyedAppend) newForward(target uint32) *writeRequest {
 	forward.Kind = record.KindRedirect
 	forward.Offset = uint64(target)
 	return forward
-}
-
-func (k *keyedAppend) rankChains(m *cluster.Map) []uint32 {
-	return placement.Rank(m.Chains, k.request.Key[:])
 }
 
 // spaceRequest succeeds on a chain that takes blobs.

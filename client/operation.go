@@ -33,7 +33,8 @@ type operation struct {
 	// isWrite makes the first discovery outlast a restart of the whole cluster.
 	isWrite bool
 	// route is set during a call that errRerouted may end.
-	route route
+	route     route
+	selection chainSelection
 	// waiterIndex is the index in the chainWaiters that has the operation, whose mutex guards it.
 	waiterIndex int
 	// spareCandidate, unless nil, is unused memory.
@@ -117,16 +118,16 @@ func (o *operation) wait(wakeTime time.Time) {
 // waitForEvent is wait for an operation that is notified of every event but the end of its
 // context. A long wait selects on that, since polling would wake each slow request several times.
 func (o *operation) waitForEvent(wakeTime time.Time, isResponseDue bool) {
-	runtime := o.client.runtime
+	now := o.client.runtime.Now()
 	wakeTime = earlierTime(wakeTime, o.deadline)
 	ctx, graceLimit := o.ctx, wakeTime
-	if wakeTime.Sub(runtime.Now()) <= recheckInterval {
+	if wakeTime.Sub(now) <= recheckInterval {
 		ctx = context.Background()
 	}
 	if isResponseDue {
 		graceLimit = o.deadline
 	}
-	o.client.pool.waitWithGrace(ctx, o.signal, wakeTime, graceLimit)
+	o.client.pool.waitWithGraceFrom(ctx, o.signal, now, wakeTime, graceLimit)
 }
 
 // pause sleeps for duration, and returns the reason why o must stop, if there is one.
@@ -144,12 +145,15 @@ func (o *operation) pause(duration time.Duration) error {
 // starved of CPU, so that a response may have arrived and not be read yet. The wait then
 // goes on, at most until limit, or every timeout would add work to the overload.
 func (p *connectionPool) waitWithGrace(ctx context.Context, signal platform.Signal, wakeTime, limit time.Time) bool {
-	runtime := p.runtime
-	start := runtime.Now()
+	return p.waitWithGraceFrom(ctx, signal, p.runtime.Now(), wakeTime, limit)
+}
+
+// waitWithGraceFrom is waitWithGrace for a caller that has just read the time start.
+func (p *connectionPool) waitWithGraceFrom(ctx context.Context, signal platform.Signal, start, wakeTime, limit time.Time) bool {
 	if signal.Wait(ctx, max(0, wakeTime.Sub(start))) {
 		return true
 	}
-	now := runtime.Now()
+	now := p.runtime.Now()
 	lag := now.Sub(laterTime(start, wakeTime))
 	if lag <= minLag {
 		return false

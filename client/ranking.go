@@ -7,27 +7,42 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-// callChainWithSpace delivers r to one of the chains that rank selects from m, or from a newer map if those
+// chainSelection is the state of callChainWithSpace.
+type chainSelection struct {
+	name     string
+	isPinned bool
+	// ranking has the chains that are being called.
+	ranking, fullChains []uint32
+}
+
+// rankRemaining returns the chains of m that the selection may still call.
+func (o *operation) rankRemaining(m *cluster.Map) []uint32 {
+	s := &o.selection
+	remaining := o.client.router.rankChains(m, s.name)
+	if len(s.fullChains) > 0 {
+		remaining = slices.DeleteFunc(slices.Clone(remaining), func(id uint32) bool { return slices.Contains(s.fullChains, id) })
+	}
+	if s.isPinned {
+		return remaining[:min(len(remaining), 1)]
+	}
+	return remaining
+}
+
+func (o *operation) ranksOtherChain(m *cluster.Map) bool {
+	return slices.ContainsFunc(o.rankRemaining(m), func(id uint32) bool { return !slices.Contains(o.selection.ranking, id) })
+}
+
+// callChainWithSpace delivers r to one of the chains that name ranks in m, or in a newer map if those
 // fail. It returns ErrNoSpace only if those of the current cluster map are all full: the cached map may lack a chain or a weight.
-func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) []uint32, r request) (isAmbiguous bool, err error) {
+func (o *operation) callChainWithSpace(m *cluster.Map, name string, r request) (isAmbiguous bool, err error) {
 	write, isWrite := r.(*writeRequest)
 	isPinned := isWrite && write.IsPinned
-	var fullChains []uint32
-	rankRemaining := func(current *cluster.Map) []uint32 {
-		remaining := rank(current)
-		if len(fullChains) > 0 {
-			remaining = slices.DeleteFunc(slices.Clone(remaining), func(id uint32) bool { return slices.Contains(fullChains, id) })
-		}
-		if isPinned {
-			return remaining[:min(len(remaining), 1)]
-		}
-		return remaining
-	}
-	for ranking := rankRemaining(m); ; {
+	s := &o.selection
+	*s = chainSelection{name: name, isPinned: isPinned}
+	for ranking := o.rankRemaining(m); ; {
 		if !isPinned {
-			o.route = route{m.Version, o.client.runtime.Now(), func(current *cluster.Map) bool {
-				return slices.ContainsFunc(rankRemaining(current), func(id uint32) bool { return !slices.Contains(ranking, id) })
-			}}
+			s.ranking = ranking
+			o.route = route{m.Version, o.client.runtime.Now(), (*operation).ranksOtherChain}
 		}
 		var mayBeStored bool
 		if len(ranking) == 1 {
@@ -43,7 +58,7 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 				write.wasAmbiguous = isAmbiguous
 			}
 			m = o.client.topology.clusterMap.Load()
-			if remaining := rankRemaining(m); len(remaining) > 0 {
+			if remaining := o.rankRemaining(m); len(remaining) > 0 {
 				ranking = remaining
 			}
 			continue
@@ -52,15 +67,15 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 		if !errors.Is(err, ErrNoSpace) || isPinned && isAmbiguous {
 			return isAmbiguous, err
 		}
-		fullChains = append(fullChains, ranking...)
-		if ranking = rankRemaining(m); len(ranking) > 0 {
+		s.fullChains = append(s.fullChains, ranking...)
+		if ranking = o.rankRemaining(m); len(ranking) > 0 {
 			continue
 		}
 		current, _, sampleError := o.sampleMap()
 		if sampleError != nil {
 			return isAmbiguous, sampleError
 		}
-		m, ranking = current, rankRemaining(current)
+		m, ranking = current, o.rankRemaining(current)
 		if len(ranking) == 0 {
 			return isAmbiguous, err
 		}

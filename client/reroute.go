@@ -20,13 +20,12 @@ type route struct {
 	mapVersion uint64
 	startTime  time.Time
 	// selectsOtherChain reports whether a newer map selects a chain that is not being called.
-	selectsOtherChain func(*cluster.Map) bool
+	selectsOtherChain func(*operation, *cluster.Map) bool
 }
 
 // shouldReroute reports whether e makes no progress, and a newer cluster map has another chain for its request.
 func (e *exchange) shouldReroute(now time.Time) bool {
 	r := &e.operation.route
-	isProgressing := (e.isInFlight() || e.isQueued() || e.rate.position != nil) && e.suspicion.isZero()
 	if r.selectsOtherChain == nil || now.Sub(r.startTime).Abs() < rerouteDelay {
 		return false
 	}
@@ -34,10 +33,11 @@ func (e *exchange) shouldReroute(now time.Time) bool {
 	if current.Version <= r.mapVersion {
 		return false
 	}
-	if !r.selectsOtherChain(current) {
+	if !r.selectsOtherChain(e.operation, current) {
 		r.mapVersion = current.Version
 		return false
 	}
+	isProgressing := (e.isInFlight() || e.isQueued() || e.rate.position != nil) && e.suspicion.isZero()
 	return !isProgressing
 }
 

@@ -23,7 +23,7 @@ func (o *operation) callSlot(slot uint32, r request) (chainID uint32, isAmbiguou
 	backoff := minBackoff
 	for referralCount := 1; ; referralCount++ {
 		// Any owner may be asked again, since each looks the name or key up in the earlier ones.
-		o.route = route{mapVersion, o.client.runtime.Now(), func(current *cluster.Map) bool { return current.SlotOwner(slot) != chainID }}
+		o.route = route{mapVersion, o.client.runtime.Now(), func(_ *operation, current *cluster.Map) bool { return current.SlotOwner(slot) != chainID }}
 		mayBeStored, err := o.callChain(chainID, r)
 		o.route = route{}
 		isAmbiguous = isAmbiguous || mayBeStored

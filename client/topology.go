@@ -39,7 +39,9 @@ type topology struct {
 	pool       *connectionPool
 	endpoints  []string
 	clusterMap atomic.Pointer[cluster.Map]
-	mapPoller  poller
+	// acceptsStartTimes is true if the map's format excludes the servers that refuse WriteRequest.StartMilliseconds.
+	acceptsStartTimes atomic.Bool
+	mapPoller         poller
 	// isUnencrypted is true for plain TCP, on which any cluster's server is accepted.
 	isUnencrypted bool
 	// pinnedClusterID is Config.ClusterID.
@@ -262,6 +264,7 @@ func (t *topology) observeMap(next *cluster.Map) {
 	isNewer := current == nil && t.mayUseCluster(next.ClusterID) ||
 		current != nil && next.ClusterID == current.ClusterID && next.Version > current.Version && len(next.Chains) >= len(current.Chains)
 	if isNewer {
+		t.acceptsStartTimes.Store(next.SelectFormat() > cluster.OldestSupportedFormat)
 		t.clusterMap.Store(next)
 		t.nextMapRefresh = t.runtime.Now().Add(addJitter(t.runtime, mapRefreshInterval))
 	}
@@ -333,11 +336,11 @@ func (t *topology) refreshMapAfterFailure(now time.Time) {
 // waitForMap returns a cluster map with at least minimumVersion.
 func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 	t := o.client.topology
-	start := t.runtime.Now()
 	if m := t.clusterMap.Load(); m != nil && m.Version >= minimumVersion {
-		t.refreshMapIfDue(start)
+		t.refreshMapIfDue(o.startTime)
 		return m, nil
 	}
+	start := t.runtime.Now()
 	isFirstDiscovery := t.clusterMap.Load() == nil
 	defer t.mapPoller.unwatch(o.signal)
 	for {

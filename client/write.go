@@ -163,7 +163,7 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	}
 	o.isWrite = true
 	m, err := o.waitForMap(0)
-	if m != nil && m.SelectFormat() > cluster.OldestSupportedFormat {
+	if m != nil && o.client.topology.acceptsStartTimes.Load() {
 		r.StartMilliseconds = uint64(max(o.startTime.UnixMilli(), 0))
 	}
 	switch {
@@ -178,9 +178,7 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	case r.Key != record.Digest{}:
 		return o.appendKeyed(r)
 	}
-	return o.callChainWithSpace(m, func(m *cluster.Map) []uint32 {
-		return o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
-	}, r)
+	return o.callChainWithSpace(m, cmp.Or(settings.placementName, r.Name), r)
 }
 
 // writeRequest is a request that logs one record.
