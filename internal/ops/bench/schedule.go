@@ -69,10 +69,6 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 		contexts[index], cancel = context.WithCancel(ctx)
 		defer cancel()
 	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	queue := make(chan operation)
-	defer close(queue)
 
 	capacity := int64(max(resources.ReadLimits().LimitClientBytes(maxOutstandingBytes), largeBlobBytes+operationOverheadBytes))
 	computeCost := func(next operation) int64 { return int64(next.sizeBytes + operationOverheadBytes) }
@@ -81,12 +77,11 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 		computeCost = func(operation) int64 { return 1 }
 	}
 	outstanding := semaphore.NewWeighted(capacity)
-	runWorker := func(next operation) {
-		for isOpen := true; isOpen; next, isOpen = <-queue {
-			_ = next.connection.runOperation(contexts[next.connection.index], next.sizeBytes, next.scheduled) // The meter has the error.
-			outstanding.Release(computeCost(next))
-		}
-	}
+	workers := workerPool{run: func(next operation) {
+		_ = next.connection.runOperation(contexts[next.connection.index], next.sizeBytes, next.scheduled) // The meter has the error.
+		outstanding.Release(computeCost(next))
+	}}
+	defer workers.close()
 
 	generatorCount := int(math.Ceil(min(perSecond/maxGeneratorRate, float64(runtime.GOMAXPROCS(0)))))
 	generate := func(firstIndex int) {
@@ -99,11 +94,7 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 			if !l.waitUntil(next.scheduled) || !l.admitBytes(next.sizeBytes) || outstanding.Acquire(ctx, computeCost(next)) != nil {
 				return
 			}
-			select {
-			case queue <- next:
-			default:
-				workers.Go(func() { runWorker(next) })
-			}
+			workers.start(next)
 		}
 	}
 	var generators sync.WaitGroup
