@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/client/placement"
@@ -61,6 +62,8 @@ type router struct {
 	maxProbeDelay time.Duration
 	// maxHoldTime bounds what a running server that holds a request adds to Config.Timeout.
 	maxHoldTime time.Duration
+	// lastRanking is a cache, since most clients use one prefix.
+	lastRanking atomic.Pointer[prefixRanking]
 
 	mutex  sync.Mutex
 	timers [roleCount]placement.ProbeTimer
@@ -70,14 +73,16 @@ type router struct {
 	// No head is probed for overloadDelay after overloadTime.
 	overloadTime  time.Time
 	overloadDelay time.Duration
-	// ranking caches the result for rankedPrefix and rankedMap, since most clients
-	// use one prefix.
-	ranking      []uint32
-	rankedPrefix string
-	rankedMap    *cluster.Map
 	// keyBalancer belongs to balancedMap.
 	keyBalancer *placement.KeyBalancer
 	balancedMap *cluster.Map
+}
+
+// prefixRanking is a result of rankChains with its arguments.
+type prefixRanking struct {
+	clusterMap *cluster.Map
+	prefix     string
+	chainIDs   []uint32
 }
 
 // chainLoad is the router's state for one chain. router.mutex guards it.
@@ -116,14 +121,12 @@ func isAvoidedForFault(chain *chainView, now time.Time) bool {
 
 // rankChains returns the read-only ranking of prefix.
 func (r *router) rankChains(m *cluster.Map, prefix string) []uint32 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.rankedMap != m || r.rankedPrefix != prefix {
-		r.ranking = placement.Rank(m.Chains, []byte(prefix))
-		r.rankedPrefix = prefix
-		r.rankedMap = m
+	last := r.lastRanking.Load()
+	if last == nil || last.clusterMap != m || last.prefix != prefix {
+		last = &prefixRanking{m, prefix, placement.Rank(m.Chains, []byte(prefix))}
+		r.lastRanking.Store(last)
 	}
-	return r.ranking
+	return last.chainIDs
 }
 
 // selectKeyChain returns the chain that should store the blob of a new key. That is owner if the
