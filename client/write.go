@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -71,6 +72,7 @@ func WithChecksum(expected Checksum) AppendOption {
 // If the prefix's chain is stalled, overloaded or full, the append moves to another
 // one. The first may then hold a copy without a receipt, which Cat drops.
 func (c *Client) Append(ctx context.Context, prefix string, data []byte, options ...AppendOption) (Receipt, error) {
+	platform.GrowCallStack()
 	if err := refuseBlobPrefix(prefix); err != nil {
 		return Receipt{}, err
 	}

@@ -19,3 +19,21 @@ func useStack(index int) byte {
 	frame[index] = 1
 	return frame[len(frame)-1-index]
 }
+
+// callStackBytes makes the runtime choose a stack of 8 KiB for a shallow caller.
+const callStackBytes = 4 << 10
+
+// GrowCallStack is GrowStack for a client's call, of which thousands may be waiting.
+func GrowCallStack() { useCallStack(-1) }
+
+// useCallStack is useStack for callStackBytes.
+//
+//go:noinline
+func useCallStack(index int) byte {
+	if index < 0 {
+		return 0
+	}
+	var frame [callStackBytes]byte
+	frame[index] = 1
+	return frame[len(frame)-1-index]
+}
