@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,8 +114,12 @@ func (l *Load) prepare(ctx context.Context) (err error) {
 			group.Go(func() error { return c.warmUp(groupContext) })
 		}
 	}
-	if err := group.Wait(); err != nil || l.config.BeforeTiming == nil {
+	if err := group.Wait(); err != nil {
 		return err
+	}
+	runtime.GC() // The garbage of the handshakes would start a collection in the timed interval.
+	if l.config.BeforeTiming == nil {
+		return nil
 	}
 	return l.config.BeforeTiming(ctx)
 }

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"sync"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // workerPool runs each operation at once. It prefers the worker that has finished last, whose
@@ -29,6 +31,7 @@ func (p *workerPool) start(next operation) {
 }
 
 func (p *workerPool) runWorker(next operation) {
+	platform.GrowCallStack()
 	inbox := make(chan operation, 1)
 	for isOpen := true; isOpen; next, isOpen = <-inbox {
 		p.run(next)
