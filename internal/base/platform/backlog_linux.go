@@ -22,6 +22,13 @@ func LimitBacklog(conn Conn, sizeBytes int) {
 	})
 }
 
+// DisablePacing gives conn the congestion control Reno, which Linux allows every process. It is only a hint.
+func DisablePacing(conn Conn) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+}
+
 // MeasureSendState returns the zero value if s is closed.
 func (s Socket) MeasureSendState() (state SendState) {
 	s.controlDescriptor(func(descriptor uintptr) {

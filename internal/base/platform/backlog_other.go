@@ -8,6 +8,9 @@ func MeasureBacklog(Conn) (sizeBytes int) { return 0 }
 // LimitBacklog does nothing.
 func LimitBacklog(Conn, int) {}
 
+// DisablePacing does nothing.
+func DisablePacing(Conn) {}
+
 // MeasureSendState returns the zero value.
 func (Socket) MeasureSendState() (state SendState) { return SendState{} }
 

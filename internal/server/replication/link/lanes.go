@@ -73,6 +73,12 @@ func (l *Lanes) start() {
 		if l.isLong() {
 			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
 		}
+		if !l.isLong() && xReno > 0 {
+			platform.DisablePacing(lane.socket)
+		}
+		if !l.isLong() && xBacklog > 0 {
+			platform.LimitBacklog(lane.socket, xBacklog<<10)
+		}
 		l.runtime.Go(func() {
 			_, _ = lane.ReadHeader() // The successor sends nothing, so this is the end of the stream.
 			l.chain.Close()
@@ -95,6 +101,9 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 	if l.isLong() {
 		maxPieceBytes /= longLinkDivisor
 	}
+	if xPiece > 0 {
+		maxPieceBytes = xPiece << 10
+	}
 	for pieceCount := (end - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
 		pieceBytes := (end - start) / pieceCount
 		position := protocol.PiecePosition{BatchOffset: offset, BatchBytes: uint32(len(body.Bytes)), Start: uint32(start)}
@@ -115,7 +124,7 @@ func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPi
 // selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
-	if !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
+	if xLanes == 1 || xLanes == 0 && !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex
