@@ -78,6 +78,14 @@ func (b *Batch) Payload(entry *record.Entry) []byte {
 	return b.Bytes[entry.Location.Position-b.Offset:][:entry.PayloadBytes()]
 }
 
+// CountPaddingBytes returns the number of zeros that follow the last payload.
+func (b *Batch) CountPaddingBytes() int {
+	if len(b.Entries) == 0 {
+		return len(b.Bytes) - b.metadataBytes
+	}
+	return len(b.Bytes) - int(b.locatePayload(&b.Entries[len(b.Entries)-1]).End)
+}
+
 // Item is a record to be logged, with the results of record.ComputeChecksums.
 type Item struct {
 	Record         record.Record

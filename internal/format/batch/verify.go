@@ -61,10 +61,8 @@ func (b *Batch) VerifyPiece(piece rangeset.Range) (verified rangeset.Range) {
 func (b *Batch) VerifyPayloads() error { return b.verifyRemaining(nil) }
 
 func (b *Batch) verifyRemaining(verified rangeset.Set) error {
-	end := b.metadataBytes
 	for index := range b.Entries {
 		entry := &b.Entries[index]
-		end += int(entry.PayloadBytes())
 		blocks := entry.Location.BlockChecksums
 		isValid := len(blocks) == 0 || record.CombineBlockChecksums(blocks, entry.Length) == entry.Checksum
 		for blockIndex := range countChecksums(entry) {
@@ -75,7 +73,7 @@ func (b *Batch) verifyRemaining(verified rangeset.Set) error {
 			return newCorruptError(b.Log, b.Offset, "payload checksum mismatch in record %d", index)
 		}
 	}
-	if padding := b.Bytes[end:]; bytes.Count(padding, []byte{0}) != len(padding) {
+	if padding := b.Bytes[len(b.Bytes)-b.CountPaddingBytes():]; bytes.Count(padding, []byte{0}) != len(padding) {
 		return newCorruptError(b.Log, b.Offset, "padding is not zero")
 	}
 	return nil

@@ -81,7 +81,7 @@ func (r *Replica) attachSuccessor(stream link.Stream) error {
 	r.successor.ReplaceStream(stream.Conn)
 	for _, pending := range r.window {
 		if pending.Offset >= stream.ReplyOffset {
-			r.successor.SendBatch(pending.Offset, pending.storage)
+			r.successor.SendBatch(pending.Batch)
 		}
 	}
 	return nil

@@ -254,7 +254,7 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 	// Go runs the task that was woken last on this thread, and the others once a sleeping thread has woken.
 	// The successors have further to go than the writer.
 	r.wakeWriter()
-	r.successor.SendBatch(accepted.Offset, storage)
+	r.successor.SendBatch(accepted)
 }
 
 // headLog implements batcher.Log.

@@ -21,6 +21,7 @@
 // batch specifies a batch. A direct stream, from any member to the tail, carries no batches, and its
 // durable offsets are the sender's own. On other streams they cover its predecessors too. A batch
 // may instead arrive in pieces on lanes, in any order and after later batches. The end of a lane ends the stream.
+// The call ID of a batch or piece counts further bytes of it, which are padding and are not sent. It is 0 before UnpaddedVersion.
 //
 // # Flow control
 //

@@ -11,8 +11,10 @@ const (
 	OldestVersion Version = 1
 	// NegotiationVersion added the negotiation, and a hello on every connection.
 	NegotiationVersion Version = 2
+	// UnpaddedVersion lets a frame of a batch omit the zeros at the end of that batch.
+	UnpaddedVersion Version = 3
 	// LatestVersion is the newest version that this release implements.
-	LatestVersion = NegotiationVersion
+	LatestVersion = UnpaddedVersion
 )
 
 // NegotiateVersion returns the version of a connection whose other side has stated peerVersion, or zero for none.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -96,27 +95,28 @@ func (l *Lanes) close() {
 	}
 }
 
-// sendPieces sends the bytes [start, end) of the batch in body, whose log offset is offset, in pieces of equal size.
-func (l *Lanes) sendPieces(offset uint64, body *buffer.Buffer, start, end, maxPieceBytes int) {
+// sendPieces sends part in pieces of equal size.
+func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 	if l.isLong() {
 		maxPieceBytes /= longLinkDivisor
 	}
 	if xPiece > 0 {
 		maxPieceBytes = xPiece << 10
 	}
-	for pieceCount := (end - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
-		pieceBytes := (end - start) / pieceCount
-		position := protocol.PiecePosition{BatchOffset: offset, BatchBytes: uint32(len(body.Bytes)), Start: uint32(start)}
+	start := part.Start
+	for pieceCount := (part.End - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
+		pieceBytes := (part.End - start) / pieceCount
+		position := protocol.PiecePosition{BatchOffset: part.BatchOffset, BatchBytes: uint32(len(part.Body.Bytes)), Start: uint32(start)}
 		var prefix [protocol.PiecePositionBytes]byte
 		lane := l.selectLane()
+		frame := part.narrow(start, start+pieceBytes).newFrame(protocol.TypePiece, lane.Version())
+		frame.Prefix = position.Append(prefix[:0])
+		frame.Sent = func() {
+			lane.queuedBytes.Add(-int64(pieceBytes))
+			l.meter.Add(pieceBytes)
+		}
 		lane.queuedBytes.Add(int64(pieceBytes))
-		lane.Send(transport.Frame{
-			Type: protocol.TypePiece, Prefix: position.Append(prefix[:0]), Payload: body.Slice(start, start+pieceBytes),
-			Sent: func() {
-				lane.queuedBytes.Add(-int64(pieceBytes))
-				l.meter.Add(pieceBytes)
-			},
-		})
+		lane.Send(frame)
 		start += pieceBytes
 	}
 }

@@ -17,13 +17,6 @@ import (
 
 var errReceiverClosed = errors.New("the stream from the predecessor has ended")
 
-// Piece is the bytes [Start, End) of the batch in Body, whose log offset is BatchOffset.
-type Piece struct {
-	BatchOffset uint64
-	Body        *buffer.Buffer
-	Start, End  int
-}
-
 // Handler takes what arrives on a Receiver, from several tasks. It must retain a buffer that it keeps.
 type Handler interface {
 	// RelayPiece offers bytes that are not verified yet, and whose batch may have been accepted meanwhile.
@@ -126,10 +119,12 @@ func (r *Receiver) receiveFrames(conn *transport.Conn) error {
 		header, err := conn.ReadHeader()
 		switch {
 		case err != nil:
+		case header.CallID >= batch.Alignment:
+			err = fmt.Errorf("frame of type %d omits %d bytes of padding, expected less than %d", header.Type, header.CallID, batch.Alignment)
 		case header.Type == protocol.TypeBatch:
-			err = r.receiveBatch(conn, header.BodyBytes)
+			err = r.receiveBatch(conn, header.BodyBytes, int(header.CallID))
 		case header.Type == protocol.TypePiece && header.BodyBytes > protocol.PiecePositionBytes:
-			err = r.receivePiece(conn, header.BodyBytes-protocol.PiecePositionBytes)
+			err = r.receivePiece(conn, header.BodyBytes-protocol.PiecePositionBytes, int(header.CallID))
 		case header.Type == protocol.TypeDurable:
 			err = r.receiveDurable(conn, header.BodyBytes)
 		default:
@@ -155,16 +150,28 @@ func (r *Receiver) receiveDurable(conn *transport.Conn, sizeBytes int) error {
 }
 
 // receiveBatch reads a whole batch, whose own header has its offset.
-func (r *Receiver) receiveBatch(conn *transport.Conn, sizeBytes int) error {
-	body := buffer.GetContiguous(sizeBytes)
+func (r *Receiver) receiveBatch(conn *transport.Conn, sentBytes, paddingBytes int) error {
+	body := buffer.GetContiguous(sentBytes + paddingBytes)
 	defer body.Release()
-	if err := conn.ReadCountedBody(body.Bytes, &r.arrivedBytes); err != nil {
+	if err := r.readPadded(conn, body.Bytes, paddingBytes); err != nil {
 		return err
 	}
 	return r.finishBatch(batch.PeekOffset(body.Bytes), body, nil)
 }
 
-func (r *Receiver) receivePiece(conn *transport.Conn, sizeBytes int) error {
+// readPadded fills destination with the rest of the current frame, followed by paddingBytes zeros.
+func (r *Receiver) readPadded(conn *transport.Conn, destination []byte, paddingBytes int) error {
+	sentBytes := len(destination) - paddingBytes
+	if err := conn.ReadCountedBody(destination[:sentBytes], &r.arrivedBytes); err != nil {
+		return err
+	}
+	clear(destination[sentBytes:])
+	r.arrivedBytes.Add(uint64(paddingBytes))
+	return nil
+}
+
+func (r *Receiver) receivePiece(conn *transport.Conn, sentBytes, paddingBytes int) error {
+	sizeBytes := sentBytes + paddingBytes
 	var prefix [protocol.PiecePositionBytes]byte
 	if err := conn.ReadBody(prefix[:]); err != nil {
 		return err
@@ -175,8 +182,8 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sizeBytes int) error {
 		return err
 	}
 	defer pending.body.Release()
-	piece := Piece{position.BatchOffset, pending.body, int(position.Start), int(position.Start) + sizeBytes}
-	if err := conn.ReadCountedBody(piece.Body.Bytes[piece.Start:piece.End], &r.arrivedBytes); err != nil {
+	piece := Piece{position.BatchOffset, pending.body, int(position.Start), int(position.Start) + sizeBytes, paddingBytes}
+	if err := r.readPadded(conn, piece.Body.Bytes[piece.Start:piece.End], paddingBytes); err != nil {
 		return err
 	}
 	validBlocks := r.verifyPiece(pending, piece)

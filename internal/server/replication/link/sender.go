@@ -1,8 +1,8 @@
 package link
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -54,21 +54,24 @@ func (s *Sender) RelayPiece(piece Piece) {
 		return
 	}
 	s.relayed = s.relayed.Add(rangeset.Range{Start: piece.BatchOffset + uint64(piece.Start), End: piece.BatchOffset + uint64(piece.End)})
-	s.lanes.sendPieces(piece.BatchOffset, piece.Body, piece.Start, piece.End, s.PieceBytes)
+	s.lanes.sendPieces(piece, s.PieceBytes)
 }
 
-// SendBatch sends the successor what it lacks of the batch in body, whose log offset is offset.
-func (s *Sender) SendBatch(offset uint64, body *buffer.Buffer) {
-	logRange := rangeset.Range{Start: offset, End: offset + uint64(len(body.Bytes))}
+// SendBatch sends the successor what it lacks of accepted, which must have its Storage.
+func (s *Sender) SendBatch(accepted *batch.Batch) {
+	whole := Piece{accepted.Offset, accepted.Storage, 0, len(accepted.Bytes), accepted.CountPaddingBytes()}
+	logRange := accepted.Range()
 	missing := s.relayed.Gaps(logRange)
 	s.relayed = s.relayed.Subtract(rangeset.Set{logRange})
 	switch {
 	case s.conn == nil:
-	case s.lanes == nil || len(body.Bytes) <= s.PieceBytes/noLaneDivisor && missing.Contains(logRange):
-		s.conn.Send(transport.Frame{Type: protocol.TypeBatch, Payload: body.Retain(), IsImmediate: true})
+	case s.lanes == nil || whole.End <= s.PieceBytes/noLaneDivisor && missing.Contains(logRange):
+		frame := whole.newFrame(protocol.TypeBatch, s.conn.Version())
+		frame.IsImmediate = true
+		s.conn.Send(frame)
 	default:
 		for _, part := range missing {
-			s.lanes.sendPieces(offset, body, int(part.Start-offset), int(part.End-offset), s.PieceBytes)
+			s.lanes.sendPieces(whole.narrow(int(part.Start-logRange.Start), int(part.End-logRange.Start)), s.PieceBytes)
 		}
 	}
 }
