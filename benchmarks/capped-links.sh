@@ -2,7 +2,7 @@
 # Runs `chainstore bench` on one chain with TLS whose servers each have a link of limited rate, in both directions.
 # Prints its figures, and the MB/s and packets per second that each link carried. Needs root, iproute2 and jq.
 # Usage: capped-links.sh BINARY PARENT_DIRECTORY SECONDS [BENCH_FLAGS...]
-# Environment: RATE (2gbit), MTU (9000).
+# Environment: RATE (2gbit), QUEUE (20ms), MTU (9000).
 set -euo pipefail
 if [[ -z ${IS_IN_NAMESPACE:-} ]]; then IS_IN_NAMESPACE=1 exec unshare --net --mount "$0" "$@"; fi
 binary=$1 directory=$(mktemp -d -p "$2") seconds=$3 mtu=${MTU:-9000}
@@ -16,7 +16,7 @@ ip link add switch mtu "$mtu" up type bridge
 ip address add 10.0.0.100/24 dev switch
 printf 'name = "capped"\n[registry]\nhosts = ["10.0.0.100", "10.0.0.100", "10.0.0.100"]\ndirectory = "%s/registry"\n' "$directory" >cluster.toml
 printf '[[host]]\nname = "10.0.0.100"\nservers = 0\n' >>cluster.toml
-queue=(root tbf rate "${RATE:-2gbit}" burst 256kb latency 20ms)
+queue=(root tbf rate "${RATE:-2gbit}" burst 256kb latency "${QUEUE:-20ms}")
 for host in 1 2 3; do
   ip netns add "host$host"
   ip link add "port$host" mtu "$mtu" master switch up type veth peer name uplink mtu "$mtu" netns "host$host"
@@ -65,5 +65,5 @@ jq -r --slurpfile before start.json --slurpfile after end.json '
   [(("appends_per_s", "mb_per_s", "p50_ms", "p99_ms", "small_p99_ms", "errors", "mismatches") as $key
     | select(.[$key] > 0) | "\($key)=\(.[$key] * 10 | round / 10)"),
    (range(1; 7) as $index | "\(["out", "in"][$index % 2])\(($index + 1) / 2 | floor)=\(rate($index; "bytes") / 1e6 | round)/\(rate($index; "packets") | round)"),
-   "drops=\([range(1; 7) as $index | rate($index; "drops")] | add | round)"]
+   "drops=\([range(1; 7) as $index | rate($index; "drops") | round] | join(","))"]
   | join(" ")' result.json
