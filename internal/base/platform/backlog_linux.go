@@ -22,11 +22,29 @@ func LimitBacklog(conn Conn, sizeBytes int) {
 	})
 }
 
-// DisablePacing gives conn the congestion control Reno, which Linux allows every process. It is only a hint.
-func DisablePacing(conn Conn) {
+// GetCongestionControl returns the name of the algorithm, or "" if conn is closed or is no socket.
+func GetCongestionControl(conn Conn) (name string) {
 	controlSocket(conn, func(descriptor uintptr) {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		name, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	})
+	return name
+}
+
+// SetCongestionControl is only a hint. Linux allows every process "reno" and the host's default.
+func SetCongestionControl(conn Conn, name string) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	})
+}
+
+// CountSentBytes returns the totals of conn since it was opened, or zeros if it is closed or is no socket.
+func CountSentBytes(conn Conn) (sentBytes, resentBytes uint64) {
+	controlSocket(conn, func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			sentBytes, resentBytes = info.Bytes_sent, info.Bytes_retrans
+		}
+	})
+	return sentBytes, resentBytes
 }
 
 // MeasureSendState returns the zero value if s is closed.

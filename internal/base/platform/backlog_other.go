@@ -8,8 +8,14 @@ func MeasureBacklog(Conn) (sizeBytes int) { return 0 }
 // LimitBacklog does nothing.
 func LimitBacklog(Conn, int) {}
 
-// DisablePacing does nothing.
-func DisablePacing(Conn) {}
+// GetCongestionControl returns "".
+func GetCongestionControl(Conn) (name string) { return "" }
+
+// SetCongestionControl does nothing.
+func SetCongestionControl(Conn, string) {}
+
+// CountSentBytes returns zeros.
+func CountSentBytes(Conn) (sentBytes, resentBytes uint64) { return 0, 0 }
 
 // MeasureSendState returns the zero value.
 func (Socket) MeasureSendState() (state SendState) { return SendState{} }

@@ -46,6 +46,8 @@ type lane struct {
 	Stream
 	// queuedBytes are not written to the socket yet.
 	queuedBytes atomic.Int64
+	// congestion may be nil.
+	congestion *congestionSelector
 }
 
 // OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
@@ -71,12 +73,8 @@ func (l *Lanes) start() {
 	for _, lane := range l.lanes {
 		if l.isLong() {
 			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
-		}
-		if !l.isLong() && xReno > 0 {
-			platform.DisablePacing(lane.socket)
-		}
-		if !l.isLong() && xBacklog > 0 {
-			platform.LimitBacklog(lane.socket, xBacklog<<10)
+		} else {
+			lane.congestion = newCongestionSelector(lane.socket)
 		}
 		l.runtime.Go(func() {
 			_, _ = lane.ReadHeader() // The successor sends nothing, so this is the end of the stream.
@@ -100,9 +98,6 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 	if l.isLong() {
 		maxPieceBytes /= longLinkDivisor
 	}
-	if xPiece > 0 {
-		maxPieceBytes = xPiece << 10
-	}
 	start := part.Start
 	for pieceCount := (part.End - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
 		pieceBytes := (part.End - start) / pieceCount
@@ -114,6 +109,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 		frame.Sent = func() {
 			lane.queuedBytes.Add(-int64(pieceBytes))
 			l.meter.Add(pieceBytes)
+			lane.congestion.recordWrite(pieceBytes)
 		}
 		lane.queuedBytes.Add(int64(pieceBytes))
 		lane.Send(frame)
@@ -124,7 +120,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 // selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
-	if xLanes == 1 || xLanes == 0 && !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
+	if !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex
