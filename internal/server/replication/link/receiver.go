@@ -186,6 +186,9 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sentBytes, paddingBytes in
 	if err := r.readPadded(conn, piece.Body.Bytes[piece.Start:piece.End], paddingBytes); err != nil {
 		return err
 	}
+	if xRelay > 0 {
+		r.handler.RelayPiece(r, piece)
+	}
 	validBlocks := r.verifyPiece(pending, piece)
 	r.mutex.Lock()
 	pending.validBlocks = pending.validBlocks.Add(validBlocks)
@@ -195,7 +198,9 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sentBytes, paddingBytes in
 	if isComplete {
 		return r.finishBatch(piece.BatchOffset, piece.Body, pending.validBlocks)
 	}
-	r.handler.RelayPiece(r, piece)
+	if xRelay == 0 {
+		r.handler.RelayPiece(r, piece)
+	}
 	return nil
 }
 
