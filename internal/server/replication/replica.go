@@ -95,7 +95,6 @@ type Replica struct {
 	// markDuration is that of the last mark.
 	markDuration time.Duration
 
-	offsets     []outgoingOffset
 	successor   link.Sender
 	predecessor *link.Receiver
 	// tailConn is this member's direct stream. On the tail, memberConns has those of the others, by index.
@@ -195,20 +194,7 @@ func (r *Replica) updateState(giveInput func()) {
 	if hasCommitted {
 		receipts = r.releaseCommitted()
 	}
-	frames, offsets := r.successor.TakeDeferred(), r.offsets
-	r.offsets = nil
 	r.mutex.Unlock()
-	for _, next := range offsets {
-		link.SendOffset(next.conn, next.frameType, next.offset)
-	}
-	for _, next := range frames {
-		next.Conn.Send(next.Frame)
-	}
-	if len(frames) > 0 {
-		r.mutex.Lock()
-		r.wakeWriter()
-		r.mutex.Unlock()
-	}
 	receipts.Send(r.Runtime)
 }
 
@@ -220,13 +206,13 @@ func (r *Replica) executeAction(action commit.Action) {
 	case action.Kind == commit.StartWatch:
 		r.Runtime.Go(r.watchDirectPaths)
 	case action.Kind == commit.SendDurable && isDirect:
-		r.sendOffset(r.tailConn, protocol.TypeDurable, action.Offset)
+		link.SendOffset(r.tailConn, protocol.TypeDurable, action.Offset)
 	case action.Kind == commit.SendDurable:
 		r.successor.SendDurable(action.Offset)
 	case isDirect:
 		// The head is first, since it has receipts to send.
 		for _, conn := range r.memberConns {
-			r.sendOffset(conn, protocol.TypeWatermark, action.Offset)
+			link.SendOffset(conn, protocol.TypeWatermark, action.Offset)
 		}
 	case r.predecessor != nil:
 		link.SendOffset(r.predecessor.Conn, protocol.TypeWatermark, action.Offset)
@@ -267,13 +253,8 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
 	// Go runs the task that was woken last on this thread, and the others once a sleeping thread has woken.
 	// The successors have further to go than the writer.
-	if link.XDefer&2 == 0 {
-		r.wakeWriter()
-	}
+	r.wakeWriter()
 	r.successor.SendBatch(accepted)
-	if link.XDefer&2 != 0 && !r.successor.HasDeferred() {
-		r.wakeWriter()
-	}
 }
 
 // headLog implements batcher.Log.
@@ -292,18 +273,4 @@ func (l headLog) AppendBatch(built *batch.Batch, storage *buffer.Buffer, now tim
 			l.acceptBatch(built, storage, now)
 		}
 	})
-}
-
-type outgoingOffset struct {
-	conn      *transport.Conn
-	frameType protocol.Type
-	offset    uint64
-}
-
-func (r *Replica) sendOffset(conn *transport.Conn, frameType protocol.Type, offset uint64) {
-	if link.XDefer&1 == 0 {
-		link.SendOffset(conn, frameType, offset)
-	} else {
-		r.offsets = append(r.offsets, outgoingOffset{conn, frameType, offset})
-	}
 }

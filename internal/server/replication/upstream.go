@@ -48,12 +48,12 @@ func (r *Replica) replacePredecessor(receiver *link.Receiver) {
 type upstreamHandler struct{ *Replica }
 
 func (h upstreamHandler) RelayPiece(source *link.Receiver, piece link.Piece) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	// Another lane may have completed the batch, whose acceptance has then sent this piece.
-	h.updateState(func() {
-		if h.predecessor == source && piece.BatchOffset >= h.state.Received() {
-			h.successor.RelayPiece(piece)
-		}
-	})
+	if h.predecessor == source && piece.BatchOffset >= h.state.Received() {
+		h.successor.RelayPiece(piece)
+	}
 }
 
 func (h upstreamHandler) AcceptBatch(source *link.Receiver, verified *batch.Batch, body *buffer.Buffer) (err error) {

@@ -254,7 +254,7 @@ func (c *Conn) Send(frame Frame) {
 func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
 	writtenBytes := 0
 	needsFlush := false
-	if isImmediate && c.nonblocking != nil && !c.isFlushing && (frame.end-frame.start <= immediateBytes || c.maxWriteBytes == bulkWriteBytes && frame.prefix.Bytes[3] == byte(protocol.TypePiece)) {
+	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= immediateBytes {
 		c.clearWriteDeadline()
 		c.flushBuffers = frame.appendUnwritten(c.flushBuffers[:0])
 		writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)

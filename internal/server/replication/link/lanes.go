@@ -39,8 +39,6 @@ type Lanes struct {
 	nextIndex int
 	// meter has the bytes that the sockets have accepted. A short link uses only its first lane unless it is fast.
 	meter throughput.Meter
-
-	deferred []Outgoing
 }
 
 // lane is the sending end of a lane stream.
@@ -75,8 +73,7 @@ func (l *Lanes) start() {
 	for _, lane := range l.lanes {
 		if l.isLong() {
 			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
-		}
-		if xBBR == 0 && (!l.isLong() || xLong > 0) {
+		} else {
 			lane.congestion = newCongestionSelector(lane.socket)
 		}
 		l.runtime.Go(func() {
@@ -101,9 +98,6 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 	if l.isLong() {
 		maxPieceBytes /= longLinkDivisor
 	}
-	if xPiece > 0 {
-		maxPieceBytes = xPiece << 10
-	}
 	start := part.Start
 	for pieceCount := (part.End - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
 		pieceBytes := (part.End - start) / pieceCount
@@ -118,12 +112,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 			lane.congestion.recordWrite(pieceBytes)
 		}
 		lane.queuedBytes.Add(int64(pieceBytes))
-		if XDefer&2 != 0 && pieceBytes == len(part.Body.Bytes) {
-			frame.IsImmediate = true
-			l.deferred = append(l.deferred, Outgoing{lane.Conn, frame})
-		} else {
-			lane.Send(frame)
-		}
+		lane.Send(frame)
 		start += pieceBytes
 	}
 }
@@ -131,7 +120,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 // selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
-	if xLanes == 1 || !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
+	if !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex

@@ -186,9 +186,6 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sentBytes, paddingBytes in
 	if err := r.readPadded(conn, piece.Body.Bytes[piece.Start:piece.End], paddingBytes); err != nil {
 		return err
 	}
-	if xRelay > 0 {
-		r.handler.RelayPiece(r, piece)
-	}
 	validBlocks := r.verifyPiece(pending, piece)
 	r.mutex.Lock()
 	pending.validBlocks = pending.validBlocks.Add(validBlocks)
@@ -198,9 +195,7 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sentBytes, paddingBytes in
 	if isComplete {
 		return r.finishBatch(piece.BatchOffset, piece.Body, pending.validBlocks)
 	}
-	if xRelay == 0 {
-		r.handler.RelayPiece(r, piece)
-	}
+	r.handler.RelayPiece(r, piece)
 	return nil
 }
 

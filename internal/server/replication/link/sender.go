@@ -75,14 +75,3 @@ func (s *Sender) SendBatch(accepted *batch.Batch) {
 		}
 	}
 }
-
-// TakeDeferred returns the frames that the caller must send.
-func (s *Sender) TakeDeferred() (frames []Outgoing) {
-	if s.lanes != nil {
-		frames, s.lanes.deferred = s.lanes.deferred, nil
-	}
-	return frames
-}
-
-// HasDeferred reports whether TakeDeferred has a frame.
-func (s *Sender) HasDeferred() bool { return s.lanes != nil && len(s.lanes.deferred) > 0 }
