@@ -13,7 +13,7 @@ import (
 
 const (
 	// A lane is lossy once it has resent lossBurstBytes more than 1 in lossDivisor of its bytes. It stays so until that excess is gone.
-	lossDivisor    = 200
+	lossDivisor    = 500
 	lossBurstBytes = 128 << 10
 	// lossSampleBytes are written between two samples of the socket's counters.
 	lossSampleBytes = 512 << 10
