@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/head.go", "actual != w.Checksum", "false && actual != w.Checksum"},
 	}},
 	{"R1", "A successor does not verify the payloads", nameScript("TestR1EveryMemberVerifiesWhatItReceives"), []edit{
-		{"server/replication/link/receiver.go", "batch.DecodeRemaining(body.Bytes, r.epoch, offset, validBlocks)", "batch.DecodeMetadata(body.Bytes, r.epoch, offset)"},
+		{"server/replication/link/receiver.go", "decoded.VerifyRemaining(validBlocks); err != nil", "decoded.VerifyRemaining(validBlocks); false"},
 	}},
 	{"R1", "A receipt precedes the commit record", nameScript("TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten"), []edit{
 		{"server/replication/batcher/batcher.go", "pending.Offset >= recordedWatermark", "false"},

@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/commit/commit.go", " && !p.HasRepairingMember", ""},
 	}},
 	{"R1", "A batch from the lanes is not verified", nameScript("TestR1DamagedPieceIsRefusedAndTheStreamResumes"), []edit{
-		{"server/replication/link/receiver.go", "batch.DecodeRemaining(body.Bytes, r.epoch, offset, validBlocks)", "batch.DecodeMetadata(body.Bytes, r.epoch, offset)"},
+		{"server/replication/link/receiver.go", "decoded.VerifyRemaining(validBlocks); err != nil", "decoded.VerifyRemaining(validBlocks); false"},
 	}},
 	{"R12", "A member ignores the watermark in a batch", nameScript("TestR12MemberLearnsTheWatermarkFromABatch"), []edit{
 		{"server/replication/commit/commit.go", "s.commitThrough(min(headerWatermark, s.durable))", ""},

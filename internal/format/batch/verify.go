@@ -12,16 +12,11 @@ import (
 
 // Decode is DecodeMetadata followed by VerifyPayloads.
 func Decode(data []byte, log cluster.EpochID, offset uint64) (*Batch, error) {
-	return DecodeRemaining(data, log, offset, nil)
-}
-
-// DecodeRemaining is Decode that skips the blocks in verified, which has results of VerifyPiece for the same data.
-func DecodeRemaining(data []byte, log cluster.EpochID, offset uint64, verified rangeset.Set) (*Batch, error) {
 	b, err := DecodeMetadata(data, log, offset)
 	if err != nil {
 		return nil, err
 	}
-	if err := b.verifyRemaining(verified); err != nil {
+	if err := b.VerifyPayloads(); err != nil {
 		return nil, err
 	}
 	return b, nil
@@ -58,9 +53,10 @@ func (b *Batch) VerifyPiece(piece rangeset.Range) (verified rangeset.Range) {
 }
 
 // VerifyPayloads checks every payload checksum and block checksum, and the padding.
-func (b *Batch) VerifyPayloads() error { return b.verifyRemaining(nil) }
+func (b *Batch) VerifyPayloads() error { return b.VerifyRemaining(nil) }
 
-func (b *Batch) verifyRemaining(verified rangeset.Set) error {
+// VerifyRemaining is VerifyPayloads that skips the blocks in verified, which has results of VerifyPiece.
+func (b *Batch) VerifyRemaining(verified rangeset.Set) error {
 	for index := range b.Entries {
 		entry := &b.Entries[index]
 		blocks := entry.Location.BlockChecksums

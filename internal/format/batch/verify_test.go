@@ -22,8 +22,11 @@ func decodeInPieces(original []byte, pieceBytes int) (verified rangeset.Set, err
 			verified = verified.Add(metadata.VerifyPiece(rangeset.Range{Start: uint64(start), End: uint64(end)}))
 		}
 	}
-	_, err = DecodeRemaining(data, sampleHeader.Log, sampleHeader.Offset, verified)
-	return verified, err
+	if metadata == nil {
+		_, err = decodeSample(data)
+		return nil, err
+	}
+	return verified, metadata.VerifyRemaining(verified)
 }
 
 func TestPiecewiseVerificationFindsEveryDamagedByte(t *testing.T) {

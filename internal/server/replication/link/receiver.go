@@ -156,7 +156,7 @@ func (r *Receiver) receiveBatch(conn *transport.Conn, sentBytes, paddingBytes in
 	if err := r.readPadded(conn, body.Bytes, paddingBytes); err != nil {
 		return err
 	}
-	return r.finishBatch(batch.PeekOffset(body.Bytes), body, nil)
+	return r.finishBatch(batch.PeekOffset(body.Bytes), body, nil, nil)
 }
 
 // readPadded fills destination with the rest of the current frame, followed by paddingBytes zeros.
@@ -193,7 +193,7 @@ func (r *Receiver) receivePiece(conn *transport.Conn, sentBytes, paddingBytes in
 	isComplete := pending.receivedBytes >= len(piece.Body.Bytes)
 	r.mutex.Unlock()
 	if isComplete {
-		return r.finishBatch(piece.BatchOffset, piece.Body, pending.validBlocks)
+		return r.finishBatch(piece.BatchOffset, piece.Body, pending.metadata.Load(), pending.validBlocks)
 	}
 	r.handler.RelayPiece(r, piece)
 	return nil
@@ -235,11 +235,15 @@ func (r *Receiver) findArrival(position protocol.PiecePosition, sizeBytes int) (
 	return pending, nil
 }
 
-// finishBatch verifies that body is the batch at offset, apart from validBlocks. It then delivers the batches that are
-// next in the log, unless another task does.
-func (r *Receiver) finishBatch(offset uint64, body *buffer.Buffer, validBlocks rangeset.Set) error {
-	decoded, err := batch.DecodeRemaining(body.Bytes, r.epoch, offset, validBlocks)
-	if err != nil {
+// finishBatch verifies that body is the batch at offset, apart from validBlocks. decoded is nil, or has its metadata.
+// It then delivers the batches that are next in the log, unless another task does.
+func (r *Receiver) finishBatch(offset uint64, body *buffer.Buffer, decoded *batch.Batch, validBlocks rangeset.Set) (err error) {
+	if decoded == nil {
+		if decoded, err = batch.DecodeMetadata(body.Bytes, r.epoch, offset); err != nil {
+			return err
+		}
+	}
+	if err := decoded.VerifyRemaining(validBlocks); err != nil {
 		return err
 	}
 	if len(decoded.Bytes) != len(body.Bytes) {
