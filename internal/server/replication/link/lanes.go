@@ -48,6 +48,17 @@ type lane struct {
 	queuedBytes atomic.Int64
 	// congestion may be nil.
 	congestion *congestionSelector
+	// backlogBytes were queued or unacknowledged at backlogTime, or were sent since.
+	backlogBytes int
+	backlogTime  time.Time
+}
+
+// estimateBacklog asks the kernel at most once per maxAge. That waits for the socket's lock, which a write holds for long.
+func (l *lane) estimateBacklog(now time.Time, maxAge time.Duration) int {
+	if now.Sub(l.backlogTime).Abs() >= maxAge {
+		l.backlogBytes, l.backlogTime = int(l.queuedBytes.Load())+platform.MeasureBacklog(l.socket), now
+	}
+	return l.backlogBytes
 }
 
 // OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
@@ -112,6 +123,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 			lane.congestion.recordWrite(pieceBytes)
 		}
 		lane.queuedBytes.Add(int64(pieceBytes))
+		lane.backlogBytes += pieceBytes
 		lane.Send(frame)
 		start += pieceBytes
 	}
@@ -120,7 +132,8 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 // selectLane returns the lane with the fewest bytes in flight, so a faster path gets more pieces.
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
-	if !l.isLong() && !l.meter.IsFast(l.runtime.Now()) {
+	now := l.runtime.Now()
+	if !l.isLong() && !l.meter.IsFast(now) {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex
@@ -128,7 +141,7 @@ func (l *Lanes) selectLane() (selected *lane) {
 	for distance := 0; distance < len(l.lanes) && leastBytes > 0; distance++ {
 		index := (firstIndex + distance) % len(l.lanes)
 		lane := l.lanes[index]
-		if sizeBytes := int(lane.queuedBytes.Load()) + platform.MeasureBacklog(lane.socket); sizeBytes < leastBytes {
+		if sizeBytes := lane.estimateBacklog(now, l.roundTrip/2); sizeBytes < leastBytes {
 			selected, leastBytes = lane, sizeBytes
 			l.nextIndex = index + 1
 		}
