@@ -48,15 +48,11 @@ func (r *Replica) replacePredecessor(receiver *link.Receiver) {
 type upstreamHandler struct{ *Replica }
 
 func (h upstreamHandler) RelayPiece(source *link.Receiver, piece link.Piece) {
-	var sends []func()
 	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	// Another lane may have completed the batch, whose acceptance has then sent this piece.
 	if h.predecessor == source && piece.BatchOffset >= h.state.Received() {
-		sends = h.successor.RelayPiece(piece)
-	}
-	h.mutex.Unlock()
-	for _, send := range sends {
-		send()
+		h.successor.RelayPiece(piece)
 	}
 }
 

@@ -39,9 +39,6 @@ type Lanes struct {
 	nextIndex int
 	// meter has the bytes that the sockets have accepted. A short link uses only its first lane unless it is fast.
 	meter throughput.Meter
-
-	isRelaying bool
-	deferred   []func()
 }
 
 // lane is the sending end of a lane stream.
@@ -67,7 +64,7 @@ func (l *lane) estimateBacklog(now time.Time, maxAge time.Duration) int {
 // OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
 // A successor of v0.5 refuses them.
 func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
-	opened := &Lanes{runtime: d.Runtime, chain: chain.Conn, roundTrip: max(chain.roundTrip, time.Duration(xLong)*time.Millisecond)}
+	opened := &Lanes{runtime: d.Runtime, chain: chain.Conn, roundTrip: chain.roundTrip}
 	for index := 0; index < shortLinkLaneCount || opened.isLong() && index < longLinkLaneCount; index++ {
 		stream, err := d.OpenStream(address, protocol.StreamLane, uint64(index))
 		if err != nil {
@@ -75,7 +72,7 @@ func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
 			return nil
 		}
 		opened.lanes = append(opened.lanes, &lane{Stream: stream})
-		opened.roundTrip = max(min(opened.roundTrip, stream.roundTrip), time.Duration(xLong)*time.Millisecond)
+		opened.roundTrip = min(opened.roundTrip, stream.roundTrip)
 	}
 	return opened
 }
@@ -87,8 +84,7 @@ func (l *Lanes) start() {
 	for _, lane := range l.lanes {
 		if l.isLong() {
 			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
-		}
-		if !l.isLong() || xReno > 0 {
+		} else {
 			lane.congestion = newCongestionSelector(lane.socket)
 		}
 		l.runtime.Go(func() {
@@ -113,9 +109,6 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 	if l.isLong() {
 		maxPieceBytes /= longLinkDivisor
 	}
-	if xPiece > 0 {
-		maxPieceBytes = xPiece << 10
-	}
 	start := part.Start
 	for pieceCount := (part.End - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
 		pieceBytes := (part.End - start) / pieceCount
@@ -131,12 +124,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 		}
 		lane.queuedBytes.Add(int64(pieceBytes))
 		lane.backlogBytes += pieceBytes
-		if l.isRelaying && xInline > 0 {
-			frame.IsImmediate = true
-			l.deferred = append(l.deferred, func() { lane.Send(frame) })
-		} else {
-			lane.Send(frame)
-		}
+		lane.Send(frame)
 		start += pieceBytes
 	}
 }
@@ -153,7 +141,7 @@ func (l *Lanes) selectLane() (selected *lane) {
 	for distance := 0; distance < len(l.lanes) && leastBytes > 0; distance++ {
 		index := (firstIndex + distance) % len(l.lanes)
 		lane := l.lanes[index]
-		if sizeBytes := lane.estimateBacklog(now, l.roundTrip/2*time.Duration(xAge)); sizeBytes < leastBytes {
+		if sizeBytes := lane.estimateBacklog(now, l.roundTrip/2); sizeBytes < leastBytes {
 			selected, leastBytes = lane, sizeBytes
 			l.nextIndex = index + 1
 		}

@@ -49,15 +49,12 @@ func (s *Sender) AbandonRelayedPieces() {
 func (s *Sender) SendDurable(offset uint64) { SendOffset(s.conn, protocol.TypeDurable, offset) }
 
 // RelayPiece sends piece ahead of its batch, if there are lanes. It must precede SendBatch for that batch.
-func (s *Sender) RelayPiece(piece Piece) (sends []func()) {
+func (s *Sender) RelayPiece(piece Piece) {
 	if s.lanes == nil {
-		return nil
+		return
 	}
 	s.relayed = s.relayed.Add(rangeset.Range{Start: piece.BatchOffset + uint64(piece.Start), End: piece.BatchOffset + uint64(piece.End)})
-	s.lanes.isRelaying = true
 	s.lanes.sendPieces(piece, s.PieceBytes)
-	sends, s.lanes.deferred, s.lanes.isRelaying = s.lanes.deferred, nil, false
-	return sends
 }
 
 // SendBatch sends the successor what it lacks of accepted, which must have its Storage.
