@@ -38,7 +38,7 @@ func TestPiecesDependOnTheBatchAndTheLink(t *testing.T) {
 	}{
 		"small on a long link":   {300 * time.Microsecond, "small", 0},
 		"small on a short link":  {20 * time.Microsecond, "small", 0},
-		"medium on a long link":  {300 * time.Microsecond, piecedPayload, 4},
+		"medium on a long link":  {300 * time.Microsecond, piecedPayload, 5},
 		"medium on a short link": {20 * time.Microsecond, piecedPayload, 1},
 		"large on a short link":  {20 * time.Microsecond, strings.Repeat(piecedPayload, 5), 3},
 	} {

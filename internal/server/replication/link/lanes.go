@@ -24,7 +24,8 @@ const (
 	minLaneWindowBytes = 192 << 10
 	laneBytesPerSecond = 50e6
 	// These divide Sender.PieceBytes into the largest piece on a long link, and the largest batch that takes no lane.
-	longLinkDivisor = 8
+	// With its headers, that piece still fits the 64 KiB that the kernel passes to a network device at once.
+	longLinkDivisor = 9
 	noLaneDivisor   = 32
 )
 
