@@ -42,11 +42,15 @@ type successorNetwork struct {
 	accepted     chan *transport.Conn
 	frames       chan receivedFrame
 	refusesLanes bool
+	// version is the answer to each hello.
+	version protocol.Version
 }
 
 type receivedFrame struct {
 	frameType protocol.Type
 	body      []byte
+	// omittedBytes is the padding that follows body.
+	omittedBytes int
 }
 
 func (n successorNetwork) Dial(string, time.Duration) (platform.Conn, error) {
@@ -54,7 +58,8 @@ func (n successorNetwork) Dial(string, time.Duration) (platform.Conn, error) {
 	go func() {
 		conn := transport.NewConn(platform.System{}, pipeConn{far})
 		if hello, _, err := conn.ReadFrame(); err == nil {
-			conn.Send(transport.Frame{Type: protocol.TypeReply, CallID: hello.CallID})
+			response := protocol.HelloResponse{Version: n.version}
+			conn.Send(transport.Frame{Type: protocol.TypeReply, CallID: hello.CallID, Prefix: transport.EncodeJSON(response)})
 		}
 		var request protocol.ReplicateRequest
 		_, body, err := conn.ReadFrame()
@@ -80,7 +85,7 @@ func (n successorNetwork) forwardFrames(conn *transport.Conn) {
 		if err != nil {
 			return
 		}
-		n.frames <- receivedFrame{header.Type, body.Bytes}
+		n.frames <- receivedFrame{header.Type, body.Bytes, int(header.CallID)}
 	}
 }
 
@@ -97,14 +102,20 @@ type middleTest struct {
 	tailRanges rangeset.Set
 	// tailDurable is the last durable offset that the tail's current stream has received.
 	tailDurable uint64
+	// paddingBytes end each batch. The frames to the tail have omitted omittedBytes in all.
+	paddingBytes, omittedBytes int
 }
 
 // runMiddleTest runs test in a bubble, so that synctest.Wait returns once the member has handled all input.
 func runMiddleTest(t *testing.T, refusesLanes bool, test func(m *middleTest)) {
+	runMiddleTestWithTail(t, successorNetwork{refusesLanes: refusesLanes, version: protocol.LatestVersion}, test)
+}
+
+func runMiddleTestWithTail(t *testing.T, network successorNetwork, test func(m *middleTest)) {
 	synctest.Test(t, func(t *testing.T) {
 		projection := &cluster.Projection{}
 		projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail"}}
-		network := successorNetwork{accepted: make(chan *transport.Conn, 16), frames: make(chan receivedFrame, 1024), refusesLanes: refusesLanes}
+		network.accepted, network.frames = make(chan *transport.Conn, 16), make(chan receivedFrame, 1024)
 		m := &middleTest{T: t, network: network}
 		m.replica = Start(Config{
 			Projection: projection, Index: 1, Runtime: platform.System{}, Network: m.network, Logger: slog.New(slog.DiscardHandler),
@@ -117,6 +128,7 @@ func runMiddleTest(t *testing.T, refusesLanes bool, test func(m *middleTest)) {
 			item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
 			built, _ := batch.Build(batch.Header{Log: projection.ID(), Offset: uint64(len(m.log))}, []batch.Item{item})
 			m.log, m.batchBytes = append(m.log, built.Bytes...), len(built.Bytes)
+			m.paddingBytes = len(built.Bytes) - len(built.Metadata()) - len(item.Payload)
 		}
 		defer time.Sleep(time.Minute) // The member's retries end.
 		defer m.replica.Seal()
@@ -153,6 +165,12 @@ func (m *middleTest) newPiece(log []byte, start, end int) transport.Frame {
 	return transport.Frame{Type: protocol.TypePiece, Prefix: position.Append(nil), Payload: buffer.Copy(log[start:end])}
 }
 
+// omitPadding removes the last paddingBytes from the payload of frame.
+func omitPadding(frame transport.Frame, paddingBytes int) transport.Frame {
+	frame.CallID, frame.Payload.Bytes = uint64(paddingBytes), frame.Payload.Bytes[:len(frame.Payload.Bytes)-paddingBytes]
+	return frame
+}
+
 // sendPiece returns once the member has handled the piece.
 func (m *middleTest) sendPiece(lane *transport.Conn, log []byte, start, end int) {
 	lane.Send(m.newPiece(log, start, end))
@@ -175,6 +193,8 @@ func (m *middleTest) collectFrames() {
 		} else if frame.frameType != protocol.TypeBatch {
 			continue
 		}
+		data = append(data, make([]byte, frame.omittedBytes)...)
+		m.omittedBytes += frame.omittedBytes
 		added := rangeset.Set{{Start: start, End: start + uint64(len(data))}}
 		if len(m.tailRanges.Intersect(added)) > 0 {
 			m.Fatalf("the tail received %v again", added)
@@ -206,7 +226,18 @@ func TestUnfinishedBatchIsResentOnANewStream(t *testing.T) {
 			m.sendPiece(lane, corrupt, sentBytes, m.batchBytes)
 		},
 		"repeated": func(m *middleTest, _, lane *transport.Conn) { m.sendPiece(lane, m.log, 0, m.batchBytes) },
-		"outside":  func(m *middleTest, _, lane *transport.Conn) { m.sendPiece(lane, m.log, m.batchBytes-1, m.batchBytes+1) },
+		"padding outside": func(m *middleTest, _, lane *transport.Conn) {
+			frame := m.newPiece(m.log, m.batchBytes-1, m.batchBytes)
+			frame.CallID = 1
+			lane.Send(frame)
+		},
+		"huge padding": func(m *middleTest, head, _ *transport.Conn) {
+			head.Send(transport.Frame{Type: protocol.TypeBatch, CallID: 1 << 62, Payload: buffer.Copy(m.log[:m.batchBytes])})
+		},
+		"payload as padding": func(m *middleTest, _, lane *transport.Conn) {
+			lane.Send(omitPadding(m.newPiece(m.log, sentBytes, m.batchBytes), m.paddingBytes+16))
+		},
+		"outside": func(m *middleTest, _, lane *transport.Conn) { m.sendPiece(lane, m.log, m.batchBytes-1, m.batchBytes+1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMiddleTest(t, false, func(m *middleTest) {
@@ -315,7 +346,8 @@ func TestRandomPiecesReachTheTailOnce(t *testing.T) {
 				var frames []transport.Frame
 				for start, end := 0, 0; start < len(m.log); start = end {
 					end = start + min(1+random.IntN(2*testPieceBytes), m.batchBytes-start%m.batchBytes)
-					frames = append(frames, m.newPiece(m.log, start, end))
+					paddingBytes := min(end-start-1, (end-1)%m.batchBytes+1-(m.batchBytes-m.paddingBytes))
+					frames = append(frames, omitPadding(m.newPiece(m.log, start, end), random.IntN(1+max(0, paddingBytes))))
 				}
 				for _, index := range random.Perm(len(frames)) {
 					lanes[random.IntN(len(lanes))].Send(frames[index])
@@ -323,5 +355,30 @@ func TestRandomPiecesReachTheTailOnce(t *testing.T) {
 				m.expectAtTail(0, len(m.log))
 			})
 		})
+	}
+}
+
+func TestOnlyATailOfAnEarlierVersionGetsThePadding(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.NegotiationVersion, protocol.UnpaddedVersion} {
+		for _, refusesLanes := range []bool{false, true} {
+			t.Run(fmt.Sprintf("version=%d/refuses_lanes=%t", version, refusesLanes), func(t *testing.T) {
+				runMiddleTestWithTail(t, successorNetwork{refusesLanes: refusesLanes, version: version}, func(m *middleTest) {
+					m.acceptTail()
+					head, lane := m.connectHead(m.replica.ServeUpstream), m.connectHead(m.replica.ServeLane)
+					head.Send(transport.Frame{Type: protocol.TypeBatch, Payload: buffer.Copy(m.log[:m.batchBytes])})
+					// The piece with the padding is relayed, since it does not complete its batch.
+					lane.Send(omitPadding(m.newPiece(m.log, len(m.log)-2*testPieceBytes, len(m.log)), m.paddingBytes))
+					m.sendPiece(lane, m.log, m.batchBytes, len(m.log)-2*testPieceBytes)
+					m.expectAtTail(0, len(m.log))
+					expected := 0
+					if version == protocol.UnpaddedVersion {
+						expected = 2 * m.paddingBytes
+					}
+					if arrived := m.replica.MeasureArrivedBytes(); m.omittedBytes != expected || arrived != uint64(len(m.log)) {
+						t.Errorf("omitted=%d arrived=%d, expected %d and %d", m.omittedBytes, arrived, expected, len(m.log))
+					}
+				})
+			})
+		}
 	}
 }

@@ -38,3 +38,21 @@ func TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogOfALongLinkIsMeasuredTwicePerRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lanes{runtime: platform.System{}, lanes: []*lane{{}, {}}, roundTrip: 2 * minLongRoundTrip}
+		l.lanes[0].queuedBytes.Store(2)
+		l.lanes[1].queuedBytes.Store(1)
+		for _, step := range []struct {
+			elapsed  time.Duration
+			expected int
+		}{{0, 1}, {minLongRoundTrip - 1, 1}, {1, 0}} {
+			time.Sleep(step.elapsed)
+			if actual := slices.Index(l.lanes, l.selectLane()); actual != step.expected {
+				t.Errorf("lane after a further %v = %d, expected %d", step.elapsed, actual, step.expected)
+			}
+			l.lanes[0].queuedBytes.Store(0)
+		}
+	})
+}
