@@ -85,10 +85,7 @@ func (l *Lanes) start() {
 	for _, lane := range l.lanes {
 		if l.isLong() {
 			platform.LimitBacklog(lane.socket, max(minLaneWindowBytes, int(l.roundTrip.Seconds()*laneBytesPerSecond)))
-		} else if xBBR == 0 {
-			if socket, isFound := platform.FindConnSocket(lane.socket); isFound {
-				socket.LimitSendRate(xPace * 1e6)
-			}
+		} else {
 			lane.congestion = newCongestionSelector(lane.socket)
 		}
 		l.runtime.Go(func() {
@@ -112,9 +109,6 @@ func (l *Lanes) close() {
 func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 	if l.isLong() {
 		maxPieceBytes /= longLinkDivisor
-	}
-	if xPiece > 0 {
-		maxPieceBytes = xPiece << 10
 	}
 	start := part.Start
 	for pieceCount := (part.End - start + maxPieceBytes - 1) / maxPieceBytes; pieceCount > 0; pieceCount-- {
@@ -140,7 +134,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
 	now := l.runtime.Now()
-	if !l.isLong() {
+	if !l.isLong() && !l.meter.IsFast(now) {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex
