@@ -71,7 +71,7 @@ func TestP5MemberThatLosesLargeFramesIsRemoved(t *testing.T) {
 	runScript(t, func(s *script) {
 		first := s.appendBlob("first")
 		s.a.filterFrame = func(_ protocol.Type, _ string, body []byte) bool { return len(body) <= 1500 }
-		s.sendWrite(s.newAppend("only on the head")).expectPending()
+		s.sendWrite(s.newAppend(strings.Repeat("only on the head", 100))).expectPending()
 		s.expectRecovery(s.b, s.c)
 		s.expectPendingMembers(1)
 		s.sendRead(first).expectData("first")

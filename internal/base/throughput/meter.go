@@ -18,17 +18,21 @@ type Meter struct {
 	// sizeBytes counts from startTime.
 	sizeBytes atomic.Int64
 	startTime time.Time
-	wasFast   bool
+	// bytesPerSecond is that of the last whole interval.
+	bytesPerSecond float64
 }
 
 // Add counts bytes that the path has carried.
 func (m *Meter) Add(sizeBytes int) { m.sizeBytes.Add(int64(sizeBytes)) }
 
 // IsFast reports whether the last whole interval had MinFastBytesPerSecond.
-func (m *Meter) IsFast(now time.Time) bool {
+func (m *Meter) IsFast(now time.Time) bool { return m.MeasureRate(now) >= MinFastBytesPerSecond }
+
+// MeasureRate returns the bytes per second of the last whole interval.
+func (m *Meter) MeasureRate(now time.Time) float64 {
 	if elapsed := now.Sub(m.startTime).Abs(); elapsed >= MeterInterval {
-		m.wasFast = float64(m.sizeBytes.Swap(0)) >= MinFastBytesPerSecond*elapsed.Seconds()
+		m.bytesPerSecond = float64(m.sizeBytes.Swap(0)) / elapsed.Seconds()
 		m.startTime = now
 	}
-	return m.wasFast
+	return m.bytesPerSecond
 }

@@ -19,6 +19,9 @@ const (
 	// On a shorter one, that would only wake the receiver more often.
 	minLongRoundTrip                      = 500 * time.Microsecond
 	shortLinkLaneCount, longLinkLaneCount = 4, 8
+	// Below minFastBytesPerSecond a short link uses one lane, which its two tasks can fill. The link may be the
+	// limit, and batches that shared it would all arrive late.
+	minFastBytesPerSecond = 300e6
 	// A lane of a long link has in flight at most minLaneWindowBytes, or what laneBytesPerSecond needs. Without
 	// a limit the lanes overflowed the link's queue, and retransmissions tripled the p99.
 	minLaneWindowBytes = 192 << 10
@@ -38,7 +41,7 @@ type Lanes struct {
 	roundTrip time.Duration
 	// nextIndex is the lane after the one that was selected last.
 	nextIndex int
-	// meter has the bytes that the sockets have accepted. A short link uses only its first lane unless it is fast.
+	// meter has the bytes that the sockets have accepted.
 	meter throughput.Meter
 }
 
@@ -134,7 +137,7 @@ func (l *Lanes) sendPieces(part Piece, maxPieceBytes int) {
 // Idle lanes take turns, because the successor may still be reading the last piece.
 func (l *Lanes) selectLane() (selected *lane) {
 	now := l.runtime.Now()
-	if !l.isLong() && !l.meter.IsFast(now) {
+	if !l.isLong() && l.meter.MeasureRate(now) < minFastBytesPerSecond {
 		return l.lanes[0]
 	}
 	firstIndex := l.nextIndex

@@ -12,7 +12,7 @@ import (
 
 func TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy(t *testing.T) {
 	const rateInterval = throughput.MeterInterval
-	const busyBytes = throughput.MinFastBytesPerSecond * int64(rateInterval) / int64(time.Second)
+	const busyBytes = minFastBytesPerSecond * int64(rateInterval) / int64(time.Second)
 	synctest.Test(t, func(t *testing.T) {
 		l := &Lanes{runtime: platform.System{}, lanes: []*lane{{}, {}, {}}}
 		l.lanes[1].queuedBytes.Store(1)
