@@ -313,3 +313,11 @@ These follow [the bug](bugs/fixlate-orphan-omits-frames-of-unrelated-writer.md).
 
 - `TestRunsOfASpoolReturnEveryIntactFrameInOrder` required the frames after a gap for which no stored part states a receipt. It now requires that exactly those are withheld, with the same seeds.
 - `TestOrphanPassesNoGapOfALaterPart` is now `TestOrphanPassesNoGapOfAnotherWriter`, and also has an earlier gap. The mutant that removed the assumed receipts now adds them.
+
+## Batches without padding on the links
+
+These follow [the lanes' changes](link-cost.md).
+
+- `TestP5MemberThatLosesLargeFramesIsRemoved` drops frames above 1,500 bytes. Its blob of 16 bytes had such a frame only through the padding, so it now has 1,600.
+- `TestPiecesDependOnTheBatchAndTheLink` expects five pieces of up to 57 KiB instead of four of up to 64.
+- `TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy` has the same steps around 300 MB/s instead of 200.
