@@ -29,3 +29,4 @@ A longer election timeout was not tried, because it delays every failover of the
 **Cause of the remainder.** The hedges of one slow write made the leader lose its quorum, and [are gone](suspect-slow-registry-keeps-seal-provisional.md). With 1.6 s per sync, the script had no append in 60 s in 3 of 8 runs before that,
 and 6.3 to 12.8 s in the others. After it, 8 of 8 runs took 3.1 to 5.2 s. A leader that fails for another reason is still not replaced: a voter syncs its vote before it answers, and the candidate gives up after at most 1 s.
 etcd has no way to change that timeout while it runs.
+The script therefore now pauses each registry node for 2 s first, and had no append in 60 s in 3 of 3 runs.

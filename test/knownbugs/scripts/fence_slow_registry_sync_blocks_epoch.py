@@ -1,8 +1,8 @@
-"""While each sync of the registry nodes takes --delay seconds, they can lose their leader and elect none, so a chain whose member dies gets no new epoch.
+"""While each sync of the registry nodes takes --delay seconds, they elect no successor of a leader that has paused, so a chain whose member dies gets no new epoch.
 
 strace delays fdatasync, which needs root. --delay 0 is the control.
 """
-import argparse, collections, os, re, subprocess, sys, time, traceback
+import argparse, collections, os, re, signal, subprocess, sys, time, traceback
 
 import harness
 
@@ -29,6 +29,10 @@ def run_scenario(delay_seconds):
                     "strace", "-f", "-qq", "-o", "/dev/null", "-p", str(node["pid"]), "-e", "trace=fdatasync",
                     "-e", f"inject=fdatasync:delay_exit={max(1, int(delay_seconds * 1e6))}"]))
         time.sleep(3)
+        for index in range(3):
+            cluster.signal_node(f"registry-{index}", signal.SIGSTOP)
+            time.sleep(2)
+            cluster.signal_node(f"registry-{index}", signal.SIGCONT)
         cluster.kill_nodes("server-2")
         delay = measure_append_delay(cluster)
         print(f"expected an append within {P5_LIMIT_SECONDS} s at delay={delay_seconds} s, got",
