@@ -33,9 +33,8 @@ type serverCommand struct {
 	ScrubRate   *byteCount `help:"Bytes verified per second in the background, by default 10MB for each disk; raised as needed for a pass every 28 days; 0 disables it."`
 	Pprof       string     `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
-	// EventLoops saves 10% of the CPU of small appends and reads at saturation, and answers 15% more small reads. It is off, because appends
-	// get no faster, and the p99 of 9,000 saturating connections nearly doubles. Turn it on where a busy server shares its processors,
-	// or mostly answers small reads. See journal/event-loops.md and journal/parallel-batches.md.
+	// EventLoops saves 10% of the CPU of small appends at saturation. It is off, because appends get no faster, and the p99 of 9,000
+	// saturating connections nearly doubles. Turn it on where a busy server shares its processors. See journal/event-loops.md and journal/parallel-batches.md.
 	EventLoops bool `help:"Serve small appends and reads with a few threads, which saves CPU but raises the p99 under overload."`
 
 	AuditLog string `type:"path" placeholder:"PATH" help:"File for the audit log, as JSON lines (default: the log on stderr)."`
