@@ -321,3 +321,8 @@ These follow [the lanes' changes](link-cost.md).
 - `TestP5MemberThatLosesLargeFramesIsRemoved` drops frames above 1,500 bytes. Its blob of 16 bytes had such a frame only through the padding, so it now has 1,600.
 - `TestPiecesDependOnTheBatchAndTheLink` expects five pieces of up to 57 KiB instead of four of up to 64.
 - `TestShortLinkUsesSeveralLanesOnlyWhileItIsBusy` has the same steps around 300 MB/s instead of 200.
+
+## One batch of reads for each confirmation
+
+The event loops no longer have batches of their own ([read-pacing.md](read-pacing.md)). `TestReadJoinsNoConfirmationThatHasStarted` has the same assertions, on the path that all reads now take.
+`TestCachedReadsDoNotWaitForUncachedOnes` lost its case for the deleted path.
