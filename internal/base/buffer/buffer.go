@@ -36,7 +36,7 @@ type Buffer struct {
 // Get returns a buffer of size bytes with arbitrary content and one reference.
 func Get(size int) *Buffer {
 	class, capacity := classifySize(size)
-	b, _ := pools[class].Get().(*Buffer)
+	b := takeIdleBuffer(class, capacity)
 	if b == nil {
 		b = &Buffer{storage: allocateAligned(capacity)}
 	}
@@ -82,9 +82,8 @@ func (b *Buffer) Release() {
 		b.Bytes = nil
 		b.release()
 	case count == 0:
-		class, _ := classifySize(len(b.storage))
 		b.Bytes = nil
-		pools[class].Put(b)
+		addIdleBuffer(b)
 	case count < 0:
 		panic("buffer: Release without a reference")
 	}
