@@ -1,9 +1,6 @@
 package main
 
 var _ = registerMutants([]mutant{
-	{"admission", "A retry does not wait for a first attempt in the backlog", testID{"internal/server/replication/batcher", "TestWaitForSubmittedCoversTheBacklog"}, []edit{
-		{"server/replication/batcher/backlog.go", "return b.writeCount > 0 && b.firstSubmission <= submission", "return false"},
-	}},
 	{"admission", "One client fills the write queue", testID{"internal/server/replication/batcher", "TestClientsTakeTurnsInTheQueue"}, []edit{
 		{"server/replication/batcher/clientheap.go", "if a.time != b.time {", "if false {"},
 	}},

@@ -11,7 +11,4 @@ var _ = registerMutants([]mutant{
 	{"P5", "A write that races with the seal is never answered", testID{"internal/server/replication/batcher", "TestEveryWriteThatRacesWithTheSealIsRefusedOrCompleted"}, []edit{
 		{"server/replication/batcher/batcher.go", "b.inbox.drain(true, b.queueWrite)", "b.drainInbox()"},
 	}},
-	{"R4", "A retry does not wait for a first attempt in the inbox", testID{"internal/server/replication/batcher", "TestWaitForSubmittedCoversTheInbox"}, []edit{
-		{"server/replication/batcher/queue.go", "\tb.drainInbox()\n", ""},
-	}},
 })

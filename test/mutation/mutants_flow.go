@@ -2,7 +2,7 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"R4", "A retry does not wait for a first attempt that is still queued", testID{"test/rules", "TestR4RetryIsStoredOnceWhetherOrNotItsFirstAttemptWasCanceled"}, []edit{
-		{"server/replication/batcher/queue.go", "return !isQueued && q.lastCommitted >= min(sequence, q.lastBatched)", "return true || isQueued"},
+		{"server/head/attempts.go", "attempts.count > 0; attempts =", "false; attempts ="},
 	}},
 	{"R4", "An attempt after one with an unknown outcome is not marked as a retry", testID{"client", "TestAppendResumesAfterHeadFailure"}, []edit{
 		{"../client/exchange.go", "encode(projection.ID(), e.isAmbiguous)", "encode(projection.ID(), false)"},

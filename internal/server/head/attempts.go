@@ -1,12 +1,14 @@
 package head
 
 import (
+	"cmp"
 	"hash/maphash"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sys/cpu"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
@@ -14,25 +16,31 @@ import (
 const attemptHistorySize = 128 << 10
 
 const (
-	// Every append updates the acknowledgments, so they have many locks.
-	acknowledgmentShardCount = 64
-	// The margin of a quarter is 11 standard deviations of a shard's share of attemptHistorySize writers.
-	acknowledgmentShardSize = attemptHistorySize / acknowledgmentShardCount * 5 / 4
+	// Every append updates both tables of this file, so they have many locks.
+	attemptShardCount = 64
+	// The margin of a quarter is 11 standard deviations of a shard's share of attemptHistorySize entries.
+	attemptShardSize = attemptHistorySize / attemptShardCount * 5 / 4
 )
 
-// attemptHistory recognizes delayed attempts, which the index cannot deduplicate. The
-// attempts that it compares name the same epoch, so one head process sees both. Only isFenced
-// and isRetried may be called concurrently.
+// attemptHistory orders the first attempt of a request, which is not looked up, against its retries. The
+// attempts that it compares name the same epoch, so one head process sees both. It is safe for concurrent use.
 //
 // A client states its own request IDs, and can learn others from listings. What it states
 // therefore affects only its own prefix.
 type attemptHistory struct {
-	// seed hashes the prefixes, so that an entry has a fixed size.
-	seed maphash.Seed
-	// retried holds the IDs of retries. A first attempt is not looked up, so it must not
-	// be stored after its retry. The value is true if the request is fenced: its client may
-	// have sent it to another chain, so no retry is stored either.
+	// seed hashes the prefixes, so that an entry has a fixed size, and keeps a client from choosing a shard.
+	seed   maphash.Seed
+	shards [attemptShardCount]attemptShard
+}
+
+type attemptShard struct {
+	mutex sync.Mutex
+	// retried holds the IDs of retries, after which no first attempt may be stored. The value is true if
+	// the request is fenced: its client may have sent it to another chain, so no retry is stored either.
 	retried *simplelru.LRU[prefixedRequest, bool]
+	// pending holds the first attempts that are admitted and not completed.
+	pending map[prefixedRequest]pendingAttempts
+	_       cpu.CacheLinePad
 }
 
 type prefixedRequest struct {
@@ -40,26 +48,91 @@ type prefixedRequest struct {
 	prefixHash uint64
 }
 
-func newAttemptHistory() attemptHistory {
-	retried, _ := simplelru.NewLRU[prefixedRequest, bool](attemptHistorySize, nil) // The size is valid.
-	return attemptHistory{maphash.MakeSeed(), retried}
+// pendingAttempts are the first attempts of one request. Only a faulty client sends several.
+type pendingAttempts struct {
+	count int
+	// completed is nil until a retry waits.
+	completed *platform.Condition
 }
 
-func (h *attemptHistory) identifyRequest(w *Write) prefixedRequest {
-	return prefixedRequest{w.Record.Request, maphash.String(h.seed, w.Name)}
+// firstAttempt is one of the pendingAttempts of id. The zero value is none.
+type firstAttempt struct {
+	shard *attemptShard
+	id    prefixedRequest
 }
 
-func (h *attemptHistory) recordRetry(w *Write) { h.retried.Add(h.identifyRequest(w), h.isFenced(w)) }
-
-func (h *attemptHistory) recordFence(w *Write) { h.retried.Add(h.identifyRequest(w), true) }
-
-func (h *attemptHistory) isFenced(w *Write) bool {
-	isFenced, _ := h.retried.Peek(h.identifyRequest(w))
-	return isFenced
+func newAttemptHistory() *attemptHistory {
+	h := &attemptHistory{seed: maphash.MakeSeed()}
+	for index := range h.shards {
+		h.shards[index].retried, _ = simplelru.NewLRU[prefixedRequest, bool](attemptShardSize, nil) // The size is valid.
+		h.shards[index].pending = map[prefixedRequest]pendingAttempts{}
+	}
+	return h
 }
 
-func (h *attemptHistory) isRetried(w *Write) bool {
-	return h.retried.Len() > 0 && h.retried.Contains(h.identifyRequest(w))
+// lockShard returns the ID of w, and its shard, which the caller unlocks.
+func (h *attemptHistory) lockShard(w *Write) (*attemptShard, prefixedRequest) {
+	id := prefixedRequest{w.Record.Request, maphash.String(h.seed, w.Name)}
+	shard := &h.shards[maphash.Comparable(h.seed, id)%attemptShardCount]
+	shard.mutex.Lock()
+	return shard, id
+}
+
+// admitFirstAttempt returns false if a retry of w has arrived. Otherwise retries wait until w.firstAttempt is released.
+func (h *attemptHistory) admitFirstAttempt(w *Write) bool {
+	shard, id := h.lockShard(w)
+	defer shard.mutex.Unlock()
+	if shard.retried.Contains(id) {
+		return false
+	}
+	attempts := shard.pending[id]
+	attempts.count++
+	shard.pending[id] = attempts
+	w.firstAttempt = firstAttempt{shard, id}
+	return true
+}
+
+// release may be repeated.
+func (a *firstAttempt) release() {
+	shard := a.shard
+	if shard == nil {
+		return
+	}
+	a.shard = nil
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	attempts := shard.pending[a.id]
+	attempts.count--
+	if attempts.count > 0 {
+		shard.pending[a.id] = attempts
+		return
+	}
+	delete(shard.pending, a.id)
+	if attempts.completed != nil {
+		attempts.completed.Broadcast()
+	}
+}
+
+// fenceFirstAttempts refuses the later first attempts of the retry w, and waits until the admitted ones are released.
+func (h *attemptHistory) fenceFirstAttempts(runtime platform.Runtime, w *Write) {
+	shard, id := h.lockShard(w)
+	defer shard.mutex.Unlock()
+	isFenced, _ := shard.retried.Peek(id)
+	shard.retried.Add(id, isFenced)
+	for attempts := shard.pending[id]; attempts.count > 0; attempts = shard.pending[id] {
+		attempts.completed = cmp.Or(attempts.completed, new(platform.Condition))
+		shard.pending[id] = attempts
+		attempts.completed.WaitUntil(runtime, &shard.mutex, platform.NoTimeout, func() bool { return shard.pending[id].completed != attempts.completed })
+	}
+}
+
+// fenceRetries reports whether the retry w is fenced, which it is from the first call with isFull on.
+func (h *attemptHistory) fenceRetries(w *Write, isFull bool) bool {
+	shard, id := h.lockShard(w)
+	defer shard.mutex.Unlock()
+	wasFenced, _ := shard.retried.Peek(id)
+	shard.retried.Add(id, isFull || wasFenced)
+	return isFull || wasFenced
 }
 
 // acknowledgmentTable holds each writer's highest acknowledged sequence. The index forgets the IDs up to it,
@@ -68,7 +141,7 @@ func (h *attemptHistory) isRetried(w *Write) bool {
 type acknowledgmentTable struct {
 	// seed hashes the scopes, so that an entry has a fixed size, and keeps a client from choosing a shard.
 	seed   maphash.Seed
-	shards [acknowledgmentShardCount]acknowledgmentShard
+	shards [attemptShardCount]acknowledgmentShard
 }
 
 type acknowledgmentShard struct {
@@ -85,13 +158,13 @@ type scopedWriter struct {
 func newAcknowledgmentTable() *acknowledgmentTable {
 	t := &acknowledgmentTable{seed: maphash.MakeSeed()}
 	for index := range t.shards {
-		t.shards[index].sequences, _ = simplelru.NewLRU[scopedWriter, *uint64](acknowledgmentShardSize, nil) // The size is valid.
+		t.shards[index].sequences, _ = simplelru.NewLRU[scopedWriter, *uint64](attemptShardSize, nil) // The size is valid.
 	}
 	return t
 }
 
 func (t *acknowledgmentTable) selectShard(writer scopedWriter) *acknowledgmentShard {
-	return &t.shards[maphash.Comparable(t.seed, writer)%acknowledgmentShardCount]
+	return &t.shards[maphash.Comparable(t.seed, writer)%attemptShardCount]
 }
 
 func (t *acknowledgmentTable) identifyWriter(w *Write) scopedWriter {

@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/replication/batcher"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -32,8 +33,7 @@ func (h *Head) admitAfterLookup(w *Write) error {
 		return h.submitWrite(w)
 	}
 	// Nothing is admitted, so competing attempts need not wait while the members read the original.
-	h.claims.release(w.claim)
-	w.claim = nil
+	w.releaseClaims()
 	// The answer comes from the index instead of a commit, so like a read it needs
 	// a confirmation that the epoch is current.
 	if err := h.Epochs.Confirm(w.view); err != nil {
@@ -95,13 +95,12 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 }
 
 // fenceAndFindAppend decides the outcome of the first attempt of w, which takes no claim. If that
-// has been admitted, it is committed after the wait. If it arrives later, it is refused.
+// has been admitted, it is completed after the wait. If it arrives later, it is refused.
 func (h *Head) fenceAndFindAppend(w *Write) (*record.Entry, error) {
-	h.mutex.Lock()
-	h.attempts.recordRetry(w)
-	h.mutex.Unlock()
-	if err := w.view.Replica.Batcher.WaitForSubmitted(); err != nil {
-		return nil, err
+	h.attempts.fenceFirstAttempts(h.Runtime, w)
+	// An attempt that a seal has failed is in no index, but may still become visible.
+	if w.view.Replica.IsSealed() {
+		return nil, batcher.ErrSealed
 	}
 	return h.findRequest(w, lookup.NewAttemptSearch(&w.Record))
 }

@@ -5,7 +5,6 @@ package head
 import (
 	"cmp"
 	"errors"
-	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -26,12 +25,8 @@ const minimumCopies = 2
 // Head is safe for concurrent use.
 type Head struct {
 	Config
-	claims claimTable
-
-	// mutex guards attempts, and orders each first attempt against the retries of the same request.
-	// First attempts share it.
-	mutex           sync.RWMutex
-	attempts        attemptHistory
+	claims          claimTable
+	attempts        *attemptHistory
 	acknowledgments *acknowledgmentTable
 }
 
@@ -53,7 +48,9 @@ type Write struct {
 	// queued is the write as the batcher holds it.
 	queued batcher.Write
 	view   *epoch.View
-	claim  *claim
+	// A write that needs a lookup holds claim until its completion, and any other holds firstAttempt.
+	claim        *claim
+	firstAttempt firstAttempt
 	// missingCopyCount members of view have not confirmed their copy of the original.
 	missingCopyCount int
 }
@@ -113,9 +110,7 @@ func (h *Head) admitWrite(w *Write) error {
 	if w.needsLookup() {
 		return h.admitAfterLookup(w)
 	}
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	if h.attempts.isRetried(w) {
+	if !h.attempts.admitFirstAttempt(w) {
 		return protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived before its first attempt", w.Record.Request.Sequence)
 	}
 	return h.submitWrite(w)
@@ -172,12 +167,9 @@ func (h *Head) chargeQuotas(w *Write) *protocol.Error {
 // fencePinnedRetry refuses w if the chain is full, or was full at another retry of w. The caller
 // holds the claim of w and has proven that no attempt is stored, so the client may use another chain.
 func (h *Head) fencePinnedRetry(w *Write, isFull bool) error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !isFull && !h.attempts.isFenced(w) {
+	if !h.attempts.fenceRetries(w, isFull) {
 		return nil
 	}
-	h.attempts.recordFence(w)
 	refusal := newNoSpaceError(w.view)
 	refusal.IsFenced = true
 	return refusal
@@ -188,8 +180,7 @@ func (h *Head) fencePinnedRetry(w *Write, isFull bool) error {
 func (h *Head) refuseAfterConfirmation(w *Write, refusal error) {
 	h.Runtime.Go(func() {
 		// Nothing is admitted, so competing attempts need not wait for the confirmation.
-		h.claims.release(w.claim)
-		w.claim = nil
+		w.releaseClaims()
 		if err := h.Epochs.Confirm(w.view); err != nil {
 			refusal = markUnlogged(err)
 		}
@@ -242,9 +233,16 @@ func (w *Write) ReleasePayload() {
 	w.Request.ReleaseBody()
 }
 
+// releaseClaims lets the competing attempts of w proceed. It may be repeated.
+func (w *Write) releaseClaims() {
+	w.head.claims.release(w.claim)
+	w.claim = nil
+	w.firstAttempt.release()
+}
+
 // Complete implements batcher.Waiter. entry is held by all but w.missingCopyCount members of w.view.
 func (w *Write) Complete(entry *record.Entry, err error) {
-	w.head.claims.release(w.claim)
+	w.releaseClaims()
 	switch {
 	case errors.Is(err, batcher.ErrUnlogged):
 		w.Request.Fail(markUnlogged(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed while the write was queued", w.view.Projection.Epoch)))

@@ -3,6 +3,7 @@ package head
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -108,6 +109,15 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		f.write.Kind, f.write.Name = record.KindWrite, f.file
 		f.storeCopy(protocol.QueryReservations)
 	}
+	submitFirstAttempt := func(f *fixture, sequenceDistance uint64) {
+		first := f.write
+		first.Record.Request.Sequence += sequenceDistance
+		_, err := servertest.Call(f.t, func(request *transport.Request) {
+			first.Request = request
+			f.head.Handle(&first)
+		})
+		servertest.ExpectError(f.t, err, submitted)
+	}
 	asObject := func(f *fixture) { f.write.Kind = record.KindObject }
 	exceedQuota := func(f *fixture) { f.quotas.refusal = protocol.Errorf(protocol.QuotaExceeded, "") }
 	for _, testCase := range []struct {
@@ -145,6 +155,10 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 			f.write.IsRetry = true
 			f.findError = errors.Join(protocol.Errorf(protocol.Unavailable, ""), diskqueue.ErrStalled)
 		}, protocol.Unavailable},
+		{"pinned retry on a full chain after a seal", func(f *fixture) {
+			f.write.IsRetry, f.write.IsPinned, f.spaceLevel = true, true, protocol.SpaceFull
+			f.view.Replica.Seal()
+		}, protocol.WrongEpoch},
 		{"retry with an original", func(f *fixture) { asRetry(f) }, deduplicated},
 		{"retry with an original in another prefix", func(f *fixture) { asRetry(f).Name = "other/" + f.file }, submitted},
 		{"retry with another length", func(f *fixture) { asRetry(f).Length++ }, protocol.InvalidArgument},
@@ -152,11 +166,13 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		{"retry in an unconfirmed epoch", func(f *fixture) { asRetry(f); f.confirmError = protocol.Errorf(protocol.WrongEpoch, "") }, protocol.WrongEpoch},
 		{"retry whose original a member lacks", func(f *fixture) { asRetry(f); f.fillError = errors.New("disk failed") }, protocol.Unavailable},
 		{"retry after its acknowledgment", func(f *fixture) { f.write.IsRetry, f.write.Acknowledged = true, 5 }, protocol.Unavailable},
-		{"first attempt after its retry", func(f *fixture) { f.head.attempts.recordRetry(&f.write) }, protocol.Unavailable},
+		{"retry while its first attempt is uncommitted", func(f *fixture) { submitFirstAttempt(f, 0); asRetry(f) }, transport.ErrTimeout},
+		{"retry while another first attempt is uncommitted", func(f *fixture) { submitFirstAttempt(f, 1); asRetry(f) }, deduplicated},
+		{"first attempt after its retry", func(f *fixture) { f.head.attempts.fenceFirstAttempts(f.head.Runtime, &f.write) }, protocol.Unavailable},
 		{"first attempt after a retry of its ID under another prefix", func(f *fixture) {
 			foreign := f.write
 			foreign.Name = "other"
-			f.head.attempts.recordRetry(&foreign)
+			f.head.attempts.fenceFirstAttempts(f.head.Runtime, &foreign)
 		}, submitted},
 		{"retry after an acknowledgment from another scope", func(f *fixture) {
 			foreign := f.write
@@ -206,6 +222,32 @@ func TestOutcomeIsAbsentOnlyWithProof(t *testing.T) {
 			servertest.ExpectError(t, err, expected)
 		})
 	}
+}
+
+func TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := newAttemptHistory()
+		var retry, otherSequence, otherPrefix Write
+		otherSequence.Record.Request.Sequence, otherPrefix.Name = 1, "other"
+		firstAttempts := []*Write{{}, {}}
+		for _, write := range append(firstAttempts, &otherSequence, &otherPrefix) {
+			history.admitFirstAttempt(write)
+		}
+		returned := make(chan struct{}, 1)
+		go func() {
+			history.fenceFirstAttempts(platform.System{}, &retry)
+			returned <- struct{}{}
+		}()
+		for releasedCount, write := range firstAttempts {
+			synctest.Wait()
+			if len(returned) > 0 {
+				t.Fatalf("the retry proceeded after %d completions, expected %d", releasedCount, len(firstAttempts))
+			}
+			write.firstAttempt.release()
+			write.firstAttempt.release()
+		}
+		<-returned
+	})
 }
 
 func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {

@@ -71,8 +71,6 @@ type backlog struct {
 	pruneLength int
 
 	lastSubmission uint64
-	// firstSubmission is the lowest of any write, or zero if that is not known.
-	firstSubmission uint64
 }
 
 func (b *backlog) push(write *Write) {
@@ -157,9 +155,6 @@ func (b *backlog) pop() *Write {
 	b.writeCount--
 	heap.Pop(&q.writes)
 	b.updateClient(q)
-	if queued.submission == b.firstSubmission {
-		b.firstSubmission = 0
-	}
 	return queued.Write
 }
 
@@ -184,22 +179,8 @@ func (b *backlog) remove(isMatch func(*Write) bool, removed *[]*Write) {
 		heap.Init(&q.writes)
 		q.virtualTime += int64(sumBytes((*removed)[start:]))
 		b.writeCount -= len(*removed) - start
-		b.firstSubmission = 0
 		b.updateClient(q)
 	}
-}
-
-// holdsThrough reports whether a write up to submission is in the backlog.
-func (b *backlog) holdsThrough(submission uint64) bool {
-	if b.writeCount > 0 && b.firstSubmission == 0 {
-		b.firstSubmission = b.lastSubmission
-		for _, entry := range b.clients[byVirtualTime].entries {
-			for _, queued := range entry.client.writes {
-				b.firstSubmission = min(b.firstSubmission, queued.submission)
-			}
-		}
-	}
-	return b.writeCount > 0 && b.firstSubmission <= submission
 }
 
 type queuedWrite struct {

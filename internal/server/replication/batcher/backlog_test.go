@@ -68,9 +68,6 @@ func TestOldestCallOfAClientGoesFirstInItsTurns(t *testing.T) {
 	var actual []string
 	for b.writeCount > 0 {
 		actual = append(actual, b.pop().Record.Name)
-		if isFirstQueued := !slices.Contains(actual, "new"); b.holdsThrough(1) != isFirstQueued {
-			t.Errorf("after %q: holdsThrough(1) = %t", actual, !isFirstQueued)
-		}
 	}
 	if expected := []string{"other client", "old", "new", "clock ahead", "clock behind"}; !slices.Equal(actual, expected) || len(removed) != 1 {
 		t.Errorf("order=%q removed_count=%d, expected %q and 1", actual, len(removed), expected)

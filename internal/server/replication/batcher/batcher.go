@@ -83,7 +83,7 @@ type Batcher struct {
 	_             cpu.CacheLinePad
 
 	mutex sync.Mutex
-	// changed is broadcast when writes are committed, canceled or failed.
+	// changed is broadcast when batches are committed or failed.
 	changed                  platform.Condition
 	smallWrites, largeWrites writeQueue
 	// window holds the batches above the watermark, which have uncommittedBytes and uncommittedWriteCount.
@@ -192,7 +192,6 @@ func (b *Batcher) takeRecordedBatches(recordedWatermark uint64) (recorded Receip
 		if pending.Offset >= recordedWatermark {
 			break
 		}
-		pending.queue.lastCommitted = pending.writes[len(pending.writes)-1].sequence
 		recorded = append(recorded, pending)
 	}
 	b.unrecorded = slices.Delete(b.unrecorded, 0, len(recorded))

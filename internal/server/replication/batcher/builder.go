@@ -161,9 +161,6 @@ func (b *builder) planStep(now time.Time) builderStep {
 	} else if !isStalled || len(b.window) < pipelineDepth {
 		b.takeBatches(now, &step)
 	}
-	if len(step.canceled) > 0 {
-		b.changed.Broadcast()
-	}
 	return step
 }
 

@@ -6,12 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func TestInboxIsDueAtEitherThreshold(t *testing.T) {
@@ -86,23 +82,4 @@ func TestInboxKeepsTheOrderOfSubmission(t *testing.T) {
 	if expected != 5 {
 		t.Errorf("took %d writes, expected 5", expected)
 	}
-}
-
-func TestWaitForSubmittedCoversTheInbox(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newIdleBatcher()
-		testutil.RequireNoError(t, b.Submit(&Write{Waiter: idleWaiter{}}))
-		var hasReturned atomic.Bool
-		go func() {
-			_ = b.WaitForSubmitted()
-			hasReturned.Store(true)
-		}()
-		synctest.Wait()
-		if hasReturned.Load() {
-			t.Fatal("WaitForSubmitted has returned, expected it to wait for the commit")
-		}
-		builder := newBuilder(b)
-		builder.buildBatch(b.smallWrites.takeBatch(nil), &b.smallWrites)
-		b.Commit(builder.offset, builder.offset, time.Now()).Send(platform.System{})
-	})
 }

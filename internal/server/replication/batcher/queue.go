@@ -28,8 +28,6 @@ type Write struct {
 	ArrivalTime time.Time
 	// StartMilliseconds is that of protocol.WriteRequest.
 	StartMilliseconds uint64
-	// sequence counts from 1, in the order of writeQueue.writes.
-	sequence uint64
 	// sizeBytes is the result of EstimateBytes.
 	sizeBytes int
 	// previous links the writes of the inbox.
@@ -48,14 +46,11 @@ type Waiter interface {
 
 // writeQueue holds writes until they enter a batch. Batcher.mutex guards it.
 type writeQueue struct {
-	// writes begins the next batch, and is committed in order, except for the writes that are
-	// canceled. A head that keeps up does not use backlog.
+	// writes begins the next batch. A head that keeps up does not use backlog.
 	writes  []*Write
 	backlog backlog
 	// queuedBytes covers both.
 	queuedBytes int
-	// These are the sequences of the last write that reached each stage. A commit counts once it is recorded.
-	lastQueued, lastBatched, lastCommitted uint64
 }
 
 func (q *writeQueue) countWrites() int { return len(q.writes) + q.backlog.writeCount }
@@ -74,17 +69,11 @@ func (q *writeQueue) peekNext() *Write {
 func (q *writeQueue) push(write *Write) {
 	write.sizeBytes = write.EstimateBytes()
 	if q.queuedBytes < targetBatchBytes && q.backlog.writeCount == 0 {
-		q.enqueue(write)
+		q.writes = append(q.writes, write)
 	} else {
 		q.backlog.push(write)
 	}
 	q.queuedBytes += write.sizeBytes
-}
-
-func (q *writeQueue) enqueue(write *Write) {
-	q.lastQueued++
-	write.sequence = q.lastQueued
-	q.writes = append(q.writes, write)
 }
 
 func sumBytes(writes []*Write) (sizeBytes int) {
@@ -101,14 +90,11 @@ func (q *writeQueue) takeBatch(canceled *[]*Write) []*Write {
 	for sizeBytes < targetBatchBytes && q.backlog.writeCount > 0 {
 		write := q.backlog.pop()
 		sizeBytes += write.sizeBytes
-		q.enqueue(write)
+		q.writes = append(q.writes, write)
 	}
 	q.queuedBytes -= sizeBytes
 	writes := removeWrites(q.writes, isCanceled, canceled)
 	q.writes = make([]*Write, 0, len(writes))
-	if len(writes) > 0 {
-		q.lastBatched = writes[len(writes)-1].sequence
-	}
 	return writes
 }
 
@@ -142,12 +128,6 @@ func moveIfMatching(write *Write, isMatch func(*Write) bool, removed *[]*Write) 
 		*removed = append(*removed, write)
 	}
 	return isRemoved
-}
-
-// isSettledThrough reports whether every write up to sequence is committed or canceled.
-func (q *writeQueue) isSettledThrough(sequence uint64) bool {
-	isQueued := len(q.writes) > 0 && q.writes[0].sequence <= sequence
-	return !isQueued && q.lastCommitted >= min(sequence, q.lastBatched)
 }
 
 // Submit queues a write on the head of a writable epoch. For an append or a
@@ -185,24 +165,3 @@ func (b *Batcher) queueWrite(write *Write) {
 
 // drainInbox precedes every use of the queues. The caller holds mutex.
 func (b *Batcher) drainInbox() { b.inbox.drain(false, b.queueWrite) }
-
-// WaitForSubmitted waits until every write that was submitted before the call is
-// canceled, or its commit is recorded.
-func (b *Batcher) WaitForSubmitted() error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.drainInbox()
-	// A write gets its sequence only when it leaves the backlog.
-	lastSmall, lastLarge := b.smallWrites.backlog.lastSubmission, b.largeWrites.backlog.lastSubmission
-	b.changed.WaitUntil(b.config.Runtime, &b.mutex, platform.NoTimeout, func() bool {
-		return b.config.Log.IsSealed() || !b.smallWrites.backlog.holdsThrough(lastSmall) && !b.largeWrites.backlog.holdsThrough(lastLarge)
-	})
-	lastSmall, lastLarge = b.smallWrites.lastQueued, b.largeWrites.lastQueued
-	b.changed.WaitUntil(b.config.Runtime, &b.mutex, platform.NoTimeout, func() bool {
-		return b.config.Log.IsSealed() || b.smallWrites.isSettledThrough(lastSmall) && b.largeWrites.isSettledThrough(lastLarge)
-	})
-	if b.config.Log.IsSealed() {
-		return ErrSealed
-	}
-	return nil
-}

@@ -108,33 +108,6 @@ func TestNewClientsStarveNoOther(t *testing.T) {
 	}
 }
 
-// A retry that missed its first attempt in the backlog would store the blob twice.
-func TestWaitForSubmittedCoversTheBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := &Batcher{config: Config{Runtime: platform.System{}, Log: idleLog{}}}
-		queue := &b.smallWrites
-		const writeCount = 4
-		for range writeCount {
-			queue.push(newNamedWrite("a"))
-		}
-		result := make(chan error, 1)
-		go func() { result <- b.WaitForSubmitted() }()
-		for committedCount := range writeCount {
-			synctest.Wait()
-			if len(result) > 0 {
-				t.Fatalf("WaitForSubmitted returned after %d commits, expected %d", committedCount, writeCount)
-			}
-			b.mutex.Lock()
-			queue.lastCommitted = queue.takeBatch(nil)[0].sequence
-			b.changed.Broadcast()
-			b.mutex.Unlock()
-		}
-		if err := <-result; err != nil {
-			t.Error(err)
-		}
-	})
-}
-
 func TestSmallWritesNarrowTheWindowOfLargeOnes(t *testing.T) {
 	const windowSizeBytes = 8 << 20
 	for _, testCase := range []struct {
