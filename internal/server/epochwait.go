@@ -39,6 +39,9 @@ func (w *epochWaiters) hold(awaitedEpoch uint64, answer func()) {
 }
 
 func (w *epochWaiters) tryAdd(awaitedEpoch uint64, answer func()) bool {
+	if awaitedEpoch == 0 {
+		return false
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.epochs.View().Projection.ID().Number >= awaitedEpoch || len(w.waiters) >= maxEpochWaiterCount {

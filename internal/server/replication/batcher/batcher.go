@@ -78,6 +78,7 @@ type Batcher struct {
 	config        Config
 	builderSignal platform.Signal
 	isDraining    atomic.Bool
+	lastLoad      atomic.Pointer[measuredLoad]
 	_             cpu.CacheLinePad
 	inbox         inbox
 	_             cpu.CacheLinePad

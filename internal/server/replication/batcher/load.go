@@ -29,6 +29,9 @@ const (
 	// resumeDelay is how long a head builds no batch after a pause. Its sockets then hold
 	// writes whose clients have moved on, each followed by its cancellation.
 	resumeDelay = 20 * time.Millisecond
+
+	// maxLoadAge is how long a result of MeasureLoad may be repeated. No stall is shorter.
+	maxLoadAge = minStallTimeout
 )
 
 // stallTimer learns how long a healthy chain takes between commits.
@@ -99,11 +102,23 @@ func (b *Batcher) isStalled(now time.Time) bool {
 	return min(now.Sub(b.pendingSince), now.Sub(b.pauses.resumeTime).Abs()) > timeout
 }
 
-// MeasureLoad describes the head's queue to a client.
+// measuredLoad is a result of MeasureLoad.
+type measuredLoad struct {
+	protocol.Load
+	time time.Time
+}
+
+// MeasureLoad describes the head's queue to a client. Behind a backlog thousands of clients ask, and
+// would queue for mutex ahead of the builder. So while that is held, they share a recent result.
 func (b *Batcher) MeasureLoad() protocol.Load {
 	now := b.config.Runtime.Now()
 	limit := b.findIngestLimit()
-	b.mutex.Lock()
+	if !b.mutex.TryLock() {
+		if last := b.lastLoad.Load(); last != nil && now.Sub(last.time).Abs() < maxLoadAge {
+			return last.Load
+		}
+		b.mutex.Lock()
+	}
 	defer b.mutex.Unlock()
 	b.drainInbox()
 	load := protocol.Load{IsStalled: b.isStalled(now) || limit != nil && *limit == 0}
@@ -113,5 +128,6 @@ func (b *Batcher) MeasureLoad() protocol.Load {
 	if next := b.smallWrites.peekNext(); next != nil {
 		load.QueueDelay += max(0, now.Sub(next.ArrivalTime))
 	}
+	b.lastLoad.Store(&measuredLoad{load, now})
 	return load
 }
