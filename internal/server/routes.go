@@ -120,7 +120,7 @@ func (s *Server) handleHeartbeat(session *session, request *transport.Request, h
 }
 
 func (s *Server) handleWrite(session *session, request *transport.Request) (err error) {
-	write := &head.Write{Request: request, Scopes: session.principal.Scopes}
+	write := head.NewWrite(request, session.principal.Scopes)
 	if write.Payload, err = write.Decode(request.Body.Bytes); err != nil {
 		return err
 	}

@@ -5,7 +5,9 @@ package head
 import (
 	"cmp"
 	"errors"
+	"sync"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -53,6 +55,16 @@ type Write struct {
 	firstAttempt firstAttempt
 	// missingCopyCount members of view have not confirmed their copy of the original.
 	missingCopyCount int
+	isPooled         bool
+}
+
+var idleWrites = sync.Pool{New: func() any { return new(Write) }}
+
+// NewWrite returns a write that is reused after its receipt, so the caller may not use it once it has called Handle.
+func NewWrite(request *transport.Request, scopes []string) *Write {
+	w := idleWrites.Get().(*Write)
+	w.Request, w.Scopes, w.isPooled = request, scopes, true
+	return w
 }
 
 // Handle verifies an authorized write and replies to it asynchronously. It does not block.
@@ -257,10 +269,21 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 	case entry.Kind == record.KindRedirect && w.Kind == record.KindAppend:
 		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry, w.missingCopyCount)))
 	default:
-		receipt := newReceipt(w.view, entry, w.missingCopyCount)
-		w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.queued.ArrivalTime))
-		var storage [256]byte
-		w.Request.Reply(receipt.Append(storage[:0]), nil)
+		w.sendReceipt(entry)
+	}
+}
+
+// sendReceipt is the last use of w.
+func (w *Write) sendReceipt(entry *record.Entry) {
+	const typicalReceiptBytes = 256
+	receipt := newReceipt(w.view, entry, w.missingCopyCount)
+	w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.queued.ArrivalTime))
+	storage := buffer.Get(typicalReceiptBytes)
+	w.Request.Reply(receipt.Append(storage.Bytes[:0]), nil)
+	storage.Release()
+	if w.isPooled {
+		*w = Write{}
+		idleWrites.Put(w)
 	}
 }
 

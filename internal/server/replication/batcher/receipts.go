@@ -58,11 +58,13 @@ func (r Receipts) Send(runtime platform.Runtime) {
 func (r Receipts) groupByLoop() (groups []receiptGroup, writeCount int) {
 	for _, pending := range r {
 		writeCount += len(pending.writes)
+	}
+	for _, pending := range r {
 		for index, write := range pending.writes {
 			groupIndex := slices.IndexFunc(groups, func(group receiptGroup) bool { return group.loop == write.Loop })
 			if groupIndex < 0 {
 				groupIndex = len(groups)
-				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, min(len(pending.writes), receiptsPerTask))})
+				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, writeCount/(groupIndex+1))})
 			}
 			groups[groupIndex].receipts = append(groups[groupIndex].receipts, receipt{write.Waiter, &pending.Entries[index]})
 		}
