@@ -45,6 +45,9 @@ func (r *Request) Caller() admission.Caller {
 	return admission.Caller{ID: r.clientID, Cancellation: &r.cancellation}
 }
 
+// ConnectionID identifies the request's connection within its server. It is zero for a request of this process.
+func (r *Request) ConnectionID() admission.ClientID { return r.conn.id }
+
 // ExpectResponse declares a response of sizeBytes, and does not block. A call in
 // Session.Handle keeps the connection's later requests unread while its window is full.
 func (r *Request) ExpectResponse(sizeBytes int) {

@@ -48,6 +48,16 @@ type writeRun struct {
 	sizeBytes int
 }
 
+// writeGroup holds up to runBytes of one connection's writes, which follow the first in their client's order.
+// The connections that share a token would otherwise alternate write by write. See journal/head-cost.md.
+type writeGroup struct {
+	writeOrder
+	sizeBytes int
+}
+
+// groupKey includes the client, because a gateway's connection has many.
+type groupKey struct{ client, connection admission.ClientID }
+
 // backlog orders the writes that wait for a batch so that clients get equal bytes, by
 // start-time fair queuing. Virtual time counts the bytes that a busy client has been served.
 // In its turns, a client's oldest call goes first, however long it has waited elsewhere. See journal/recovery-storm.md.
@@ -71,6 +81,8 @@ type backlog struct {
 	pruneLength int
 
 	lastSubmission uint64
+	// openGroups has the last group of each connection, until a write of it leaves.
+	openGroups map[groupKey]writeGroup
 }
 
 func (b *backlog) push(write *Write) {
@@ -78,14 +90,36 @@ func (b *backlog) push(write *Write) {
 	if len(q.writes) == 0 {
 		q.virtualTime = max(q.virtualTime, b.virtualTime-b.creditBytes)
 	}
-	b.lastSubmission++
 	b.writeCount++
-	q.writes.add(queuedWrite{write, write.computeStartMilliseconds(), b.lastSubmission})
+	q.writes.add(b.addToGroup(write))
 	switch {
 	case len(q.writes) == 1:
 		b.addClient(q)
 	case q.writes[0].Write == write:
 		b.updateClient(q)
+	}
+}
+
+// addToGroup starts a new group if the open one is full, or would delay write.
+func (b *backlog) addToGroup(write *Write) queuedWrite {
+	b.lastSubmission++
+	order := writeOrder{write.computeStartMilliseconds(), b.lastSubmission}
+	if write.Connection == 0 {
+		return queuedWrite{write, order, 0}
+	}
+	key := groupKey{write.Client, write.Connection}
+	group, isOpen := b.openGroups[key]
+	if !isOpen || group.sizeBytes >= runBytes || order.startMilliseconds < group.startMilliseconds {
+		group = writeGroup{writeOrder: order}
+	}
+	b.openGroups[key] = writeGroup{group.writeOrder, group.sizeBytes + write.sizeBytes}
+	return queuedWrite{write, group.writeOrder, group.sizeBytes}
+}
+
+// closeGroup follows the removal of queued.
+func (b *backlog) closeGroup(queued queuedWrite) {
+	if key := (groupKey{queued.Client, queued.Connection}); b.openGroups[key].submission == queued.submission {
+		delete(b.openGroups, key)
 	}
 }
 
@@ -98,6 +132,7 @@ func (b *backlog) findQueue(client admission.ClientID) *clientQueue {
 	earliest := b.virtualTime - b.creditBytes
 	if b.queues == nil {
 		b.queues = map[admission.ClientID]*clientQueue{}
+		b.openGroups = map[groupKey]writeGroup{}
 		b.clients[byAge].order = byAge
 	}
 	if len(b.queues) >= b.pruneLength {
@@ -155,6 +190,7 @@ func (b *backlog) pop() *Write {
 	b.writeCount--
 	heap.Pop(&q.writes)
 	b.updateClient(q)
+	b.closeGroup(queued)
 	return queued.Write
 }
 
@@ -172,7 +208,13 @@ func (b *backlog) chargeClient(q *clientQueue, sizeBytes int) {
 func (b *backlog) remove(isMatch func(*Write) bool, removed *[]*Write) {
 	for _, entry := range slices.Clone(b.clients[byVirtualTime].entries) {
 		q, start := entry.client, len(*removed)
-		q.writes = slices.DeleteFunc(q.writes, func(queued queuedWrite) bool { return moveIfMatching(queued.Write, isMatch, removed) })
+		q.writes = slices.DeleteFunc(q.writes, func(queued queuedWrite) bool {
+			isRemoved := moveIfMatching(queued.Write, isMatch, removed)
+			if isRemoved {
+				b.closeGroup(queued)
+			}
+			return isRemoved
+		})
 		if len(*removed) == start {
 			continue
 		}
@@ -183,18 +225,28 @@ func (b *backlog) remove(isMatch func(*Write) bool, removed *[]*Write) {
 	}
 }
 
-type queuedWrite struct {
-	*Write
+// writeOrder is the position of a group among those of its client.
+type writeOrder struct {
 	startMilliseconds int64
 	// submission counts from 1, in the order of backlog.push.
 	submission uint64
 }
 
+type queuedWrite struct {
+	*Write
+	writeOrder
+	// groupOffset is the size of the earlier writes of its group.
+	groupOffset int
+}
+
 func (w queuedWrite) Precedes(other queuedWrite) bool {
-	if w.startMilliseconds != other.startMilliseconds {
+	switch {
+	case w.startMilliseconds != other.startMilliseconds:
 		return w.startMilliseconds < other.startMilliseconds
+	case w.submission != other.submission:
+		return w.submission < other.submission
 	}
-	return w.submission < other.submission
+	return w.groupOffset < other.groupOffset
 }
 
 // computeStartMilliseconds bounds the effect of a client's clock on the order of w.

@@ -3,6 +3,7 @@ package batcher
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,38 @@ func TestOldestCallOfAClientGoesFirstInItsTurns(t *testing.T) {
 	}
 	if expected := []string{"other client", "old", "new", "clock ahead", "clock behind"}; !slices.Equal(actual, expected) || len(removed) != 1 {
 		t.Errorf("order=%q removed_count=%d, expected %q and 1", actual, len(removed), expected)
+	}
+}
+
+func TestWritesOfAConnectionLeaveInBoundedGroups(t *testing.T) {
+	// The letter of a write is its connection, and the digit its start. "-" takes a write, and "!" cancels a1.
+	for _, testCase := range []struct{ steps, expected string }{
+		{"a1 b2 c3 a4 b5 a6", "a1 a4 a6 b2 b5 c3"},
+		{"b2 a1 b3 a4", "a1 a4 b2 b3"},
+		{"a1 b2 a3 a4 a5 a6 a7", "a1 a3 a4 a5 b2 a6 a7"},
+		{"a3 b2 a1", "a1 b2 a3"},
+		{"a1 b2 - a3", "a1 b2 a3"},
+		{"a1 b2 ! a3", "b2 a3"},
+	} {
+		b := &New(Config{Runtime: platform.System{}}).smallWrites.backlog
+		var taken []*Write
+		for step := range strings.FieldsSeq(testCase.steps) {
+			switch step {
+			case "-":
+				taken = append(taken, b.pop())
+			case "!":
+				b.remove(func(write *Write) bool { return formatNames([]*Write{write}) == "a1" }, new([]*Write))
+			default:
+				arrivalTime := time.UnixMilli(int64(step[1]))
+				b.push(&Write{Waiter: namedWaiter{name: step}, Connection: admission.ClientID(step[0]), ArrivalTime: arrivalTime, sizeBytes: runBytes / 4})
+			}
+		}
+		for b.writeCount > 0 {
+			taken = append(taken, b.pop())
+		}
+		if actual := formatNames(taken); actual != testCase.expected || len(b.openGroups) != 0 {
+			t.Errorf("%q: order=%q open_group_count=%d, expected %q and 0", testCase.steps, actual, len(b.openGroups), testCase.expected)
+		}
 	}
 }
 

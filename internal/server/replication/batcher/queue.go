@@ -24,6 +24,8 @@ type Write struct {
 	// Loop, unless nil, is where Waiter prefers to get its receipt.
 	Loop   *platform.EventLoop
 	Client admission.ClientID
+	// Connection identifies the connection of the request, or is zero.
+	Connection admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time
 	// StartMilliseconds is that of protocol.WriteRequest.

@@ -3,6 +3,7 @@ package batcher
 import (
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
@@ -18,8 +19,9 @@ type Receipts []pendingBatch
 
 // receipt is a committed write.
 type receipt struct {
-	waiter Waiter
-	entry  *record.Entry
+	waiter     Waiter
+	entry      *record.Entry
+	connection admission.ClientID
 }
 
 // receiptGroup holds the receipts that one task sends.
@@ -35,6 +37,17 @@ func (g receiptGroup) send() {
 	}
 }
 
+// takeTaskReceipts removes receiptsPerTask receipts, and the following ones of the last one's connection, which can share its system call.
+func (g *receiptGroup) takeTaskReceipts() []receipt {
+	count := min(receiptsPerTask, len(g.receipts))
+	for count < len(g.receipts) && g.receipts[count].connection == g.receipts[count-1].connection {
+		count++
+	}
+	taken := g.receipts[:count]
+	g.receipts = g.receipts[count:]
+	return taken
+}
+
 // Send divides the writes among their event loops and new tasks, since each receipt costs a system call.
 func (r Receipts) Send(runtime platform.Runtime) {
 	groups, writeCount := r.groupByLoop()
@@ -45,7 +58,8 @@ func (r Receipts) Send(runtime platform.Runtime) {
 		case group.loop != nil:
 			group.loop.Post(group.send)
 		default:
-			for receipts := range slices.Chunk(group.receipts, receiptsPerTask) {
+			for len(group.receipts) > 0 {
+				receipts := group.takeTaskReceipts()
 				runtime.Go(func() {
 					platform.GrowStack()
 					receiptGroup{receipts: receipts}.send()
@@ -66,7 +80,7 @@ func (r Receipts) groupByLoop() (groups []receiptGroup, writeCount int) {
 				groupIndex = len(groups)
 				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, writeCount/(groupIndex+1))})
 			}
-			groups[groupIndex].receipts = append(groups[groupIndex].receipts, receipt{write.Waiter, &pending.Entries[index]})
+			groups[groupIndex].receipts = append(groups[groupIndex].receipts, receipt{write.Waiter, &pending.Entries[index], write.Connection})
 		}
 	}
 	return groups, writeCount
