@@ -145,9 +145,10 @@ type acknowledgmentTable struct {
 }
 
 type acknowledgmentShard struct {
-	mutex     sync.Mutex
-	sequences *simplelru.LRU[scopedWriter, *uint64]
-	_         cpu.CacheLinePad
+	mutex sync.Mutex
+	// Once current has attemptShardSize writers, it replaces previous. An update of an LRU list would touch five more cache lines.
+	current, previous map[scopedWriter]uint64
+	_                 cpu.CacheLinePad
 }
 
 type scopedWriter struct {
@@ -158,7 +159,7 @@ type scopedWriter struct {
 func newAcknowledgmentTable() *acknowledgmentTable {
 	t := &acknowledgmentTable{seed: maphash.MakeSeed()}
 	for index := range t.shards {
-		t.shards[index].sequences, _ = simplelru.NewLRU[scopedWriter, *uint64](attemptShardSize, nil) // The size is valid.
+		t.shards[index].current = map[scopedWriter]uint64{}
 	}
 	return t
 }
@@ -183,11 +184,18 @@ func (t *acknowledgmentTable) recordAcknowledgment(w *Write) {
 	shard := t.selectShard(writer)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if sequence, isKnown := shard.sequences.Get(writer); isKnown {
-		*sequence = max(*sequence, w.Acknowledged)
-	} else {
-		shard.sequences.Add(writer, new(w.Acknowledged))
+	shard.current[writer] = max(shard.findSequence(writer), w.Acknowledged)
+	if len(shard.current) >= attemptShardSize {
+		shard.current, shard.previous = map[scopedWriter]uint64{}, shard.current
 	}
+}
+
+// findSequence returns zero for an unknown writer. The caller holds mutex.
+func (s *acknowledgmentShard) findSequence(writer scopedWriter) uint64 {
+	if sequence, isKnown := s.current[writer]; isKnown {
+		return sequence
+	}
+	return s.previous[writer]
 }
 
 func (t *acknowledgmentTable) isAcknowledged(w *Write) bool {
@@ -195,6 +203,5 @@ func (t *acknowledgmentTable) isAcknowledged(w *Write) bool {
 	shard := t.selectShard(writer)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	sequence, isKnown := shard.sequences.Peek(writer)
-	return isKnown && w.Record.Request.Sequence <= *sequence
+	return w.Record.Request.Sequence <= shard.findSequence(writer)
 }

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"encoding/binary"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -258,6 +259,32 @@ func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {
 	})
 	if allocationCount != 0 {
 		t.Errorf("allocations per acknowledgment = %v, expected 0", allocationCount)
+	}
+}
+
+func TestAcknowledgmentTableKeepsTheRecentWritersAndIsBounded(t *testing.T) {
+	table := newAcknowledgmentTable()
+	newWrite := func(index int, acknowledged uint64) *Write {
+		write := &Write{}
+		binary.LittleEndian.PutUint64(write.Record.Request.Writer[:], uint64(index))
+		write.Record.Request.Sequence, write.Acknowledged = 9, acknowledged
+		return write
+	}
+	const writerCount = 3 * attemptHistorySize
+	for index := 1; index <= writerCount; index++ {
+		table.recordAcknowledgment(newWrite(index, 9))
+		// Writer 0 stays recent by delayed reports of a lower sequence.
+		if index%1000 == 1 {
+			table.recordAcknowledgment(newWrite(0, max(9/uint64(index), 1)))
+		}
+	}
+	for index := writerCount - attemptHistorySize; index <= writerCount; index++ {
+		if !table.isAcknowledged(newWrite(index, 0)) {
+			t.Fatalf("writer %d of %d is forgotten, expected the last %d", index, writerCount, attemptHistorySize)
+		}
+	}
+	if isActiveKept, isIdleKept := table.isAcknowledged(newWrite(0, 0)), table.isAcknowledged(newWrite(1, 0)); !isActiveKept || isIdleKept {
+		t.Errorf("is_active_kept=%t is_idle_kept=%t, expected true and false", isActiveKept, isIdleKept)
 	}
 }
 
