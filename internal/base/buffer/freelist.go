@@ -8,7 +8,8 @@ import (
 
 // minFreeListBytes is the smallest capacity whose idle buffers all processors share. A sync.Pool keeps one per
 // processor, which no other can take, so it would allocate nearly every buffer of a size that is seldom in use.
-const minFreeListBytes = 128 << 10
+// A smaller buffer gains more from staying in its processor's cache. See journal/head-cost.md.
+const minFreeListBytes = 1 << 20
 
 // freeList holds the idle buffers of one size class. As in a sync.Pool, the second
 // collection after its last use frees a buffer. It is safe for concurrent use.

@@ -16,7 +16,7 @@ func TestMeasureLoadRepeatsOnlyARecentResultWhileTheBatcherIsLocked(t *testing.T
 		if actual := b.MeasureLoad(); actual != expected || actual.QueueDelay != time.Second {
 			t.Errorf("load = %+v while locked, expected %+v with a delay of 1s", actual, expected)
 		}
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		go b.mutex.Unlock()
 		if actual := b.MeasureLoad().QueueDelay; actual != time.Second+maxLoadAge {
 			t.Errorf("delay = %v after maxLoadAge, expected %v", actual, time.Second+maxLoadAge)
