@@ -71,8 +71,8 @@ func NewWrite(request *transport.Request, scopes []string) *Write {
 func (h *Head) Handle(w *Write) {
 	w.head = h
 	w.queued = batcher.Write{
-		Item: batch.Item{Record: w.Record, Payload: w.Payload}, Waiter: w, Loop: w.Request.Loop(), Client: w.Request.Caller().ID, Connection: w.Request.ConnectionID(),
-		ArrivalTime: h.Runtime.Now(), StartMilliseconds: w.StartMilliseconds,
+		Item: batch.Item{Record: w.Record, Payload: w.Payload}, Waiter: w, Loop: w.Request.Loop(), Client: w.Request.Caller().ID,
+		Connection: w.Request.FindPipelinedConnection(), ArrivalTime: h.Runtime.Now(), StartMilliseconds: w.StartMilliseconds,
 	}
 	if w.Kind.HasPayload() {
 		actual, blockChecksums := record.ComputeChecksums(w.Payload)

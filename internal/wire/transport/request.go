@@ -45,8 +45,13 @@ func (r *Request) Caller() admission.Caller {
 	return admission.Caller{ID: r.clientID, Cancellation: &r.cancellation}
 }
 
-// ConnectionID identifies the request's connection within its server. It is zero for a request of this process.
-func (r *Request) ConnectionID() admission.ClientID { return r.conn.id }
+// FindPipelinedConnection returns the ID of the request's connection if that has another outstanding request, and otherwise zero.
+func (r *Request) FindPipelinedConnection() admission.ClientID {
+	if r.local != nil || r.conn.outstanding.hasOnlyOne() {
+		return 0
+	}
+	return r.conn.id
+}
 
 // ExpectResponse declares a response of sizeBytes, and does not block. A call in
 // Session.Handle keeps the connection's later requests unread while its window is full.

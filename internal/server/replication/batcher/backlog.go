@@ -118,7 +118,8 @@ func (b *backlog) addToGroup(write *Write) queuedWrite {
 
 // closeGroup follows the removal of queued.
 func (b *backlog) closeGroup(queued queuedWrite) {
-	if key := (groupKey{queued.Client, queued.Connection}); b.openGroups[key].submission == queued.submission {
+	key := groupKey{queued.Client, queued.Connection}
+	if key.connection != 0 && b.openGroups[key].submission == queued.submission {
 		delete(b.openGroups, key)
 	}
 }

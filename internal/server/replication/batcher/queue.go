@@ -24,7 +24,7 @@ type Write struct {
 	// Loop, unless nil, is where Waiter prefers to get its receipt.
 	Loop   *platform.EventLoop
 	Client admission.ClientID
-	// Connection identifies the connection of the request, or is zero.
+	// Connection identifies the connection of the request. It is zero if the receipt has no other to share a system call with.
 	Connection admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time

@@ -40,7 +40,8 @@ func (g receiptGroup) send() {
 // takeTaskReceipts removes receiptsPerTask receipts, and the following ones of the last one's connection, which can share its system call.
 func (g *receiptGroup) takeTaskReceipts() []receipt {
 	count := min(receiptsPerTask, len(g.receipts))
-	for count < len(g.receipts) && g.receipts[count].connection == g.receipts[count-1].connection {
+	connection := g.receipts[count-1].connection
+	for connection != 0 && count < len(g.receipts) && g.receipts[count].connection == connection {
 		count++
 	}
 	taken := g.receipts[:count]
