@@ -16,7 +16,7 @@
 //
 //  1. epochWaiters.mutex; feed.Feed.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
-//  3. replication.Replica.mutex, and then those of its batcher and link; head's shards; feed's logFeed.mutex
+//  3. replication.Replica.mutex, and then those of its batcher and link; the locks of head; feed's logFeed.mutex
 //  4. the locks of storage, transport, buffer, stats, quota, mirrorlag and mirrorrelay, and repair's pacer.mutex
 //
 // In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending

@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.hasKey()"},
 	}},
 	{"R4", "A delayed retry is stored after its pinned append has left a full chain", nameScript("TestR4FullChainFencesAPinnedRetry"), []edit{
-		{"server/head/head.go", "!h.attempts.fenceRetries(w, isFull)", "!isFull"},
+		{"server/head/head.go", "!h.attempts.recordRetry(w, isFull)", "!isFull"},
 	}},
 	{"R4", "Records of other prefixes fill the page of a key", nameScript("TestR4RecordsOfOtherPrefixesDoNotHideAKey"), []edit{
 		{"server/lookup/search.go", "Name: name, Request:", "Name: name[:0], Request:"},
@@ -68,16 +68,16 @@ var _ = registerMutants([]mutant{
 		{"../client/read.go", "stream.selectPieceLength(whole.offset)", "stream.pieceBytes"},
 	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"server/head/attempts.go", "attempts.count > 0; attempts =", "false; attempts ="},
+		{"server/head/attempts.go", "if attempt.id == id {", "if false {"},
 	}},
 	{"R4", "A retry waits for only one of its first attempts", testID{"internal/server/head", "TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther"}, []edit{
-		{"server/head/attempts.go", "if attempts.count > 0 {", "if false {"},
+		{"server/head/attempts.go", "released != nil; released = bucket.watchAttempt(runtime, id)", "released != nil; released = nil"},
 	}},
 	{"R4", "A retry is refused for good after a seal has failed its first attempt", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
 		{"server/head/conflicts.go", "w.view.Replica.IsSealed()", "false"},
 	}},
 	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"server/head/attempts.go", "shard.retried.Contains(id)", "false"},
+		{"server/head/attempts.go", "bucket.hasRetry && h.isRetried(id)", "false"},
 	}},
 	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
 		{"server/head/conflicts.go", "original == nil && h.acknowledgments", "false && h.acknowledgments"},

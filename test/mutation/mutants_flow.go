@@ -2,7 +2,7 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"R4", "A retry does not wait for a first attempt that is still queued", testID{"test/rules", "TestR4RetryIsStoredOnceWhetherOrNotItsFirstAttemptWasCanceled"}, []edit{
-		{"server/head/attempts.go", "attempts.count > 0; attempts =", "false; attempts ="},
+		{"server/head/attempts.go", "if attempt.id == id {", "if false {"},
 	}},
 	{"R4", "An attempt after one with an unknown outcome is not marked as a retry", testID{"client", "TestAppendResumesAfterHeadFailure"}, []edit{
 		{"../client/exchange.go", "encode(projection.ID(), e.isAmbiguous)", "encode(projection.ID(), false)"},

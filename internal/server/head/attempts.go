@@ -1,7 +1,7 @@
 package head
 
 import (
-	"cmp"
+	"context"
 	"hash/maphash"
 	"sync"
 
@@ -16,10 +16,12 @@ import (
 const attemptHistorySize = 128 << 10
 
 const (
-	// Every append updates both tables of this file, so they have many locks.
-	attemptShardCount = 64
-	// The margin of a quarter is 11 standard deviations of a shard's share of attemptHistorySize entries.
-	attemptShardSize = attemptHistorySize / attemptShardCount * 5 / 4
+	// Every append updates the acknowledgments, so they have many locks.
+	acknowledgmentShardCount = 64
+	// The margin of a quarter is 11 standard deviations of a shard's share of attemptHistorySize writers.
+	acknowledgmentShardSize = attemptHistorySize / acknowledgmentShardCount * 5 / 4
+	// attemptBucketCount is about the number of small writes that fill a head's memory.
+	attemptBucketCount = 16 << 10
 )
 
 // attemptHistory orders the first attempt of a request, which is not looked up, against its retries. The
@@ -28,19 +30,25 @@ const (
 // A client states its own request IDs, and can learn others from listings. What it states
 // therefore affects only its own prefix.
 type attemptHistory struct {
-	// seed hashes the prefixes, so that an entry has a fixed size, and keeps a client from choosing a shard.
-	seed   maphash.Seed
-	shards [attemptShardCount]attemptShard
-}
+	// seed hashes the prefixes, so that an entry has a fixed size, and keeps a client from choosing a bucket.
+	seed maphash.Seed
+	// buckets is a hash table of the first attempts that are admitted and not completed. An append touches
+	// one of its cache lines, and would touch five of a sharded map. See journal/head-cost.md.
+	buckets [attemptBucketCount]attemptBucket
 
-type attemptShard struct {
-	mutex sync.Mutex
+	// mutex guards retried, and is taken after that of a bucket.
+	mutex sync.RWMutex
 	// retried holds the IDs of retries, after which no first attempt may be stored. The value is true if
 	// the request is fenced: its client may have sent it to another chain, so no retry is stored either.
 	retried *simplelru.LRU[prefixedRequest, bool]
-	// pending holds the first attempts that are admitted and not completed.
-	pending map[prefixedRequest]pendingAttempts
-	_       cpu.CacheLinePad
+}
+
+type attemptBucket struct {
+	// mutex also guards the attempts of the list, which starts at newest.
+	mutex  sync.Mutex
+	newest *firstAttempt
+	// hasRetry is true if retried may have an ID of this bucket.
+	hasRetry bool
 }
 
 type prefixedRequest struct {
@@ -48,91 +56,104 @@ type prefixedRequest struct {
 	prefixHash uint64
 }
 
-// pendingAttempts are the first attempts of one request. Only a faulty client sends several.
-type pendingAttempts struct {
-	count int
-	// completed is nil until a retry waits.
-	completed *platform.Condition
-}
-
-// firstAttempt is one of the pendingAttempts of id. The zero value is none.
+// firstAttempt is in the list of bucket, unless that is nil.
 type firstAttempt struct {
-	shard *attemptShard
-	id    prefixedRequest
+	bucket   *attemptBucket
+	id       prefixedRequest
+	previous *firstAttempt
+	// link is the pointer of the list to this attempt.
+	link **firstAttempt
+	// released is nil until a retry waits. Retries of one ID exclude each other by their claims.
+	released platform.Signal
 }
 
 func newAttemptHistory() *attemptHistory {
-	h := &attemptHistory{seed: maphash.MakeSeed()}
-	for index := range h.shards {
-		h.shards[index].retried, _ = simplelru.NewLRU[prefixedRequest, bool](attemptShardSize, nil) // The size is valid.
-		h.shards[index].pending = map[prefixedRequest]pendingAttempts{}
-	}
-	return h
+	retried, _ := simplelru.NewLRU[prefixedRequest, bool](attemptHistorySize, nil) // The size is valid.
+	return &attemptHistory{seed: maphash.MakeSeed(), retried: retried}
 }
 
-// lockShard returns the ID of w, and its shard, which the caller unlocks.
-func (h *attemptHistory) lockShard(w *Write) (*attemptShard, prefixedRequest) {
-	id := prefixedRequest{w.Record.Request, maphash.String(h.seed, w.Name)}
-	shard := &h.shards[maphash.Comparable(h.seed, id)%attemptShardCount]
-	shard.mutex.Lock()
-	return shard, id
+func (h *attemptHistory) identifyRequest(w *Write) prefixedRequest {
+	return prefixedRequest{w.Record.Request, maphash.String(h.seed, w.Name)}
+}
+
+func (h *attemptHistory) selectBucket(id prefixedRequest) *attemptBucket {
+	return &h.buckets[maphash.Comparable(h.seed, id)%attemptBucketCount]
 }
 
 // admitFirstAttempt returns false if a retry of w has arrived. Otherwise retries wait until w.firstAttempt is released.
 func (h *attemptHistory) admitFirstAttempt(w *Write) bool {
-	shard, id := h.lockShard(w)
-	defer shard.mutex.Unlock()
-	if shard.retried.Contains(id) {
+	id := h.identifyRequest(w)
+	bucket := h.selectBucket(id)
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	if bucket.hasRetry && h.isRetried(id) {
 		return false
 	}
-	attempts := shard.pending[id]
-	attempts.count++
-	shard.pending[id] = attempts
-	w.firstAttempt = firstAttempt{shard, id}
+	w.firstAttempt = firstAttempt{bucket: bucket, id: id, previous: bucket.newest, link: &bucket.newest}
+	if bucket.newest != nil {
+		bucket.newest.link = &w.firstAttempt.previous
+	}
+	bucket.newest = &w.firstAttempt
 	return true
+}
+
+func (h *attemptHistory) isRetried(id prefixedRequest) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.retried.Contains(id)
 }
 
 // release may be repeated.
 func (a *firstAttempt) release() {
-	shard := a.shard
-	if shard == nil {
+	bucket := a.bucket
+	if bucket == nil {
 		return
 	}
-	a.shard = nil
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	attempts := shard.pending[a.id]
-	attempts.count--
-	if attempts.count > 0 {
-		shard.pending[a.id] = attempts
-		return
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	*a.link = a.previous
+	if a.previous != nil {
+		a.previous.link = a.link
 	}
-	delete(shard.pending, a.id)
-	if attempts.completed != nil {
-		attempts.completed.Broadcast()
+	if a.released != nil {
+		a.released.Notify()
 	}
+	*a = firstAttempt{}
 }
 
-// fenceFirstAttempts refuses the later first attempts of the retry w, and waits until the admitted ones are released.
+// fenceFirstAttempts refuses the later first attempts of the retry w, and waits until the admitted
+// ones are released. Only a faulty client has several. The caller holds the claim of w.
 func (h *attemptHistory) fenceFirstAttempts(runtime platform.Runtime, w *Write) {
-	shard, id := h.lockShard(w)
-	defer shard.mutex.Unlock()
-	isFenced, _ := shard.retried.Peek(id)
-	shard.retried.Add(id, isFenced)
-	for attempts := shard.pending[id]; attempts.count > 0; attempts = shard.pending[id] {
-		attempts.completed = cmp.Or(attempts.completed, new(platform.Condition))
-		shard.pending[id] = attempts
-		attempts.completed.WaitUntil(runtime, &shard.mutex, platform.NoTimeout, func() bool { return shard.pending[id].completed != attempts.completed })
+	h.recordRetry(w, false)
+	id := h.identifyRequest(w)
+	bucket := h.selectBucket(id)
+	for released := bucket.watchAttempt(runtime, id); released != nil; released = bucket.watchAttempt(runtime, id) {
+		released.Wait(context.Background(), platform.NoTimeout)
 	}
 }
 
-// fenceRetries reports whether the retry w is fenced, which it is from the first call with isFull on.
-func (h *attemptHistory) fenceRetries(w *Write, isFull bool) bool {
-	shard, id := h.lockShard(w)
-	defer shard.mutex.Unlock()
-	wasFenced, _ := shard.retried.Peek(id)
-	shard.retried.Add(id, isFull || wasFenced)
-	return isFull || wasFenced
+// watchAttempt records a retry of id, and returns the signal of one of its first attempts, or nil if none is left.
+func (b *attemptBucket) watchAttempt(runtime platform.Runtime, id prefixedRequest) platform.Signal {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.hasRetry = true
+	for attempt := b.newest; attempt != nil; attempt = attempt.previous {
+		if attempt.id == id {
+			attempt.released = runtime.NewSignal()
+			return attempt.released
+		}
+	}
+	return nil
+}
+
+// recordRetry reports whether the request of w is fenced, which it is from the first call with mustFence on.
+func (h *attemptHistory) recordRetry(w *Write, mustFence bool) (isFenced bool) {
+	id := h.identifyRequest(w)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	wasFenced, _ := h.retried.Peek(id)
+	h.retried.Add(id, mustFence || wasFenced)
+	return mustFence || wasFenced
 }
 
 // acknowledgmentTable holds each writer's highest acknowledged sequence. The index forgets the IDs up to it,
@@ -141,12 +162,12 @@ func (h *attemptHistory) fenceRetries(w *Write, isFull bool) bool {
 type acknowledgmentTable struct {
 	// seed hashes the scopes, so that an entry has a fixed size, and keeps a client from choosing a shard.
 	seed   maphash.Seed
-	shards [attemptShardCount]acknowledgmentShard
+	shards [acknowledgmentShardCount]acknowledgmentShard
 }
 
 type acknowledgmentShard struct {
 	mutex sync.Mutex
-	// Once current has attemptShardSize writers, it replaces previous. An update of an LRU list would touch five more cache lines.
+	// Once current has acknowledgmentShardSize writers, it replaces previous. An update of an LRU list would touch five more cache lines.
 	current, previous map[scopedWriter]uint64
 	_                 cpu.CacheLinePad
 }
@@ -165,7 +186,7 @@ func newAcknowledgmentTable() *acknowledgmentTable {
 }
 
 func (t *acknowledgmentTable) selectShard(writer scopedWriter) *acknowledgmentShard {
-	return &t.shards[maphash.Comparable(t.seed, writer)%attemptShardCount]
+	return &t.shards[maphash.Comparable(t.seed, writer)%acknowledgmentShardCount]
 }
 
 func (t *acknowledgmentTable) identifyWriter(w *Write) scopedWriter {
@@ -185,7 +206,7 @@ func (t *acknowledgmentTable) recordAcknowledgment(w *Write) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.current[writer] = max(shard.findSequence(writer), w.Acknowledged)
-	if len(shard.current) >= attemptShardSize {
+	if len(shard.current) >= acknowledgmentShardSize {
 		shard.current, shard.previous = map[scopedWriter]uint64{}, shard.current
 	}
 }

@@ -179,7 +179,7 @@ func (h *Head) chargeQuotas(w *Write) *protocol.Error {
 // fencePinnedRetry refuses w if the chain is full, or was full at another retry of w. The caller
 // holds the claim of w and has proven that no attempt is stored, so the client may use another chain.
 func (h *Head) fencePinnedRetry(w *Write, isFull bool) error {
-	if !h.attempts.fenceRetries(w, isFull) {
+	if !h.attempts.recordRetry(w, isFull) {
 		return nil
 	}
 	refusal := newNoSpaceError(w.view)

@@ -230,8 +230,9 @@ func TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther(t *testing.T) {
 		history := newAttemptHistory()
 		var retry, otherSequence, otherPrefix Write
 		otherSequence.Record.Request.Sequence, otherPrefix.Name = 1, "other"
-		firstAttempts := []*Write{{}, {}}
-		for _, write := range append(firstAttempts, &otherSequence, &otherPrefix) {
+		firstAttempts := []*Write{{}, {}, {}}
+		// They are released from the middle of their list, its start and its end.
+		for _, write := range []*Write{firstAttempts[2], &otherSequence, firstAttempts[0], firstAttempts[1], &otherPrefix} {
 			history.admitFirstAttempt(write)
 		}
 		returned := make(chan struct{}, 1)
