@@ -21,7 +21,7 @@ const (
 	garbagePercent = 400
 	// The work of a collection grows with the connections, each of which has a goroutine, and hardly with the payloads.
 	// With room for garbageBytesPerGoroutine, collections become rarer as they become longer. See journal/connection-cost.md.
-	garbageBytesPerGoroutine = 32 << 10
+	garbageBytesPerGoroutine = 16 << 10
 	// The runtime does not count the arena of the batches, the catalog's cache and write buffers, or
 	// the kernel's memory. They get unmanagedBytes and 1/unmanagedDivisor of the cgroup's limit.
 	unmanagedBytes   = 80 << 20

@@ -12,7 +12,7 @@ func TestMemoryLimitFollowsTheUsage(t *testing.T) {
 	for _, testCase := range []struct{ liveMiB, stackMiB, goroutineCount, cgroupBytes, expectedMiB int }{
 		{0, 0, 0, resources.Unlimited, 400},
 		{200, 50, 0, resources.Unlimited, 400},
-		{200, 75, 9000, resources.Unlimited, 704},
+		{200, 75, 9000, resources.Unlimited, 576},
 		{500, 140, 0, resources.Unlimited, 992},
 		{1200, 300, 0, resources.Unlimited, 2272},
 		{500, 140, 9000, 1 << 30, 816},
