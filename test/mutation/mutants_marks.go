@@ -14,7 +14,7 @@ var _ = registerMutants([]mutant{
 		{"storage/mark/file.go", "filesystem.WriteAndSync(w.file, ", "w.file.WriteBuffers("},
 	}},
 	{"R1", "The name of a mark file is not synced", nameScript("TestR11MarkedWriteThatIsTruncatedEverywhereIsNotUnwritten"), []edit{
-		{"storage/mark/file.go", "return w.disk.FileSystem.SyncDirectory(filepath.Dir(w.formatPath()))", "return nil"},
+		{"storage/mark/file.go", "err := w.disk.FileSystem.SyncDirectory(filepath.Dir(w.formatPath()))", "var err error"},
 	}},
 	{"R1", "A mark covers batches that are not synced", nameScript("TestR1MarkFollowsTheSyncOfItsBatch"), []edit{
 		{"server/replication/writer.go", "err := r.WriteMark(mark)", "err := r.WriteMark(r.state.Received())"},
