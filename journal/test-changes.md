@@ -326,3 +326,7 @@ These follow [the lanes' changes](link-cost.md).
 
 The event loops no longer have batches of their own ([read-pacing.md](read-pacing.md)). `TestReadJoinsNoConfirmationThatHasStarted` has the same assertions, on the path that all reads now take.
 `TestCachedReadsDoNotWaitForUncachedOnes` lost its case for the deleted path.
+
+## Many TLS records per system call
+
+`TestLargeRecordsTakeOneReadEachAndEndIt` became `TestLargeRecordsShareASystemCallAndEachEndsARead` ([connection-cost.md](connection-cost.md)). Each read must still end with its record, and all records must now take one system call.
