@@ -84,6 +84,8 @@ Quiet, in three rounds. The last two columns include the yield, the acknowledgme
 
 With 512 connections the room for garbage has no effect, so the read-ahead's own gain is about 2%.
 
+Shared and in turn, as indications only: pipelined 4 KiB reads went from 109, 118, 116 to 121, 134, 118 thousand/s. Appends of 8 MiB went from 77, 82, 74 to **76, 75, 69** a second, which may be the further copy.
+
 ## Room for garbage
 
 Wrong guess: that a smaller heap is cheaper to collect. The record layer alone lowered the head's peak from 910 to 550 MiB, and **tripled the collector's time**, from 3.5 to 10 µs.
