@@ -128,15 +128,22 @@ func (p *connectionPool) hasSession(address string) bool {
 	return conn != nil && conn.HasSession()
 }
 
-// trackDial follows the start of call, for whose dial the budget has paid. It abandons the earlier such dials that are
-// unanswered and that no other call waits for, since each would become a connection once the client's link is back.
+// trackDial follows the start of call, for whose dial the budget has paid. It abandons
+// the earlier such dials, since each would become a connection once the client's link is back.
 func (p *connectionPool) trackDial(call pooledCall) {
+	p.abandonDials(minDialTime)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.chargedDials = slices.DeleteFunc(p.chargedDials, func(earlier pooledCall) bool {
-		return earlier.conn.userCount > 1 || !earlier.AbandonDial(minDialTime)
-	})
 	p.chargedDials = append(p.chargedDials, call)
+}
+
+// abandonDials ends the chargedDials that no host has accepted within timeout, and that no other call waits for.
+func (p *connectionPool) abandonDials(timeout time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.chargedDials = slices.DeleteFunc(p.chargedDials, func(call pooledCall) bool {
+		return call.conn.userCount > 1 || !call.AbandonDial(timeout)
+	})
 }
 
 // admitRedial is the platform.DialHooks.AdmitRetry of every connection.

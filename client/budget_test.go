@@ -262,3 +262,23 @@ func TestRefusalsOfOtherCallsExtendNoDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestClosingALostConnectionDelaysOtherDialsOnlyIfACallReplacesIt(t *testing.T) {
+	for _, hasCall := range []bool{false, true} {
+		runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+			head := m.chains[m.warmUp(c)].servers[0]
+			head.process.SetPaused(true)
+			probe := c.pool.start(head.server.Address, protocol.TypeTopology, nil, nil, m.process.NewSignal())
+			if hasCall {
+				c.pool.acquire(head.server.Address)
+			}
+			m.scheduler.Sleep(disconnectTimeout + time.Second)
+			now := m.process.Now()
+			c.pool.budget.recordResult(nil, now)
+			c.pool.reviewConnection(probe, &resumption{}, now)
+			if isDelayed := !c.pool.budget.withdraw(placement.Dial, &budgetClaim{}, now).IsZero(); !probe.IsDone() || isDelayed != hasCall {
+				t.Errorf("has_call=%t: is_closed=%t is_delayed=%t, expected true and %t", hasCall, probe.IsDone(), isDelayed, hasCall)
+			}
+		})
+	}
+}

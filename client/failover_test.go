@@ -42,7 +42,7 @@ func TestClientsOfABusyServerSpreadTheirSearchesForItsSuccessor(t *testing.T) {
 		for range clientCount {
 			c := m.newClient()
 			m.warmUp(c)
-			c.topology.maxConnectionCount.Store(1000)
+			c.pool.maxConnectionCount.Store(1000)
 			clients = append(clients, c)
 		}
 		home := m.rankChains()[0]

@@ -14,9 +14,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// reconnectCheckInterval is how often a connection that has been silent for disconnectTimeout is examined.
-const reconnectCheckInterval = 250 * time.Millisecond
-
 // monitor is the state of the task that watches one role of a chain. That runs while there is a
 // late attempt or a probe. router.mutex guards it.
 type monitor struct {
@@ -156,7 +153,7 @@ func (r *router) reviewServer(chain *chainView, serverRole role, now time.Time) 
 		m.announceSuspicion(chain)
 	}
 	m.suspicion, m.reviewTime = found, now
-	m.wakeTime = earlierTime(earlierTime(wakeTime, recheckTime), r.reconnectIfLost(state.pending, now))
+	m.wakeTime = earlierTime(earlierTime(wakeTime, recheckTime), r.topology.pool.reviewConnection(state.pending, &state.resumption, now))
 	return m.wakeTime
 }
 
@@ -242,29 +239,4 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, attempt *lateAt
 	}
 	r.probeServer(chain, serverRole, address)
 	return noWakeTime
-}
-
-// reconnectIfLost closes a connection that stays silent after probe, since a new one recovers from a
-// partition at once, whereas TCP's retransmissions back off. It returns the time by which it must be called again.
-func (r *router) reconnectIfLost(probe pooledCall, now time.Time) (wakeTime time.Time) {
-	if probe.Call == nil {
-		return noWakeTime
-	}
-	if quietTime := measureQuietTime(probe, now); quietTime < disconnectTimeout {
-		return now.Add(disconnectTimeout - quietTime)
-	}
-	if stall := probe.MeasureStall(); probe.IsAcknowledged() && stall < maxSilence {
-		return now.Add(maxSilence - stall)
-	}
-	timeout := disconnectTimeout
-	if !r.topology.pool.budget.isLinkProven(now) {
-		timeout = maxSilence // The client's own link is the likely fault.
-	}
-	if !probe.IsDone() && probe.isLost(timeout) {
-		probe.Disconnect()
-		if timeout == disconnectTimeout {
-			r.topology.pool.budget.delayDials(now)
-		}
-	}
-	return now.Add(reconnectCheckInterval)
 }

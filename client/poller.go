@@ -56,8 +56,8 @@ type poller struct {
 	refreshStart time.Time
 	outcome      pollOutcome
 
-	// answerDuration is the time that the last answer took, including any name lookup and handshake.
-	answerDuration atomic.Int64
+	// answerDuration is the time that the last answer took, including any handshake and lookupDuration for its server's name.
+	answerDuration, lookupDuration atomic.Int64
 	// hasFreeDial exempts the next dial from admission by the budget, which the polls of a chain without a server would keep exhausted.
 	hasFreeDial atomic.Bool
 }

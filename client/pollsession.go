@@ -278,12 +278,14 @@ func (s *pollSession) collectResponses() {
 
 func (s *pollSession) handleResponse(p *probe) {
 	body, err := p.call.Finish()
+	lookupDuration := p.call.MeasureLookup(p.sendTime)
 	p.call = nil
 	now := s.topology.runtime.Now()
 	s.topology.pool.budget.recordResult(err, now)
 	awaitedEpoch := s.findAwaitedEpoch()
 	if err == nil {
 		s.answerDuration.Store(int64(min(max(now.Sub(p.sendTime), 0), platform.MaxLinkDelay)))
+		s.lookupDuration.Store(int64(lookupDuration))
 		err = s.topology.acceptResponse(p.conn.address, body)
 	}
 	if isRefusedDial(err) || s.findAwaitedEpoch() != awaitedEpoch {

@@ -55,12 +55,16 @@ type connectionPool struct {
 	descriptors *descriptorBudget
 	isClosed    atomic.Bool
 	budget      workBudget
+	// maxConnectionCount is about the highest that a server has reported.
+	maxConnectionCount atomic.Int64
 
 	mutex       sync.Mutex
 	connections map[string]*connection
 	nextSweep   time.Time
 	// chargedDials holds the latest calls for whose dials the budget has paid.
 	chargedDials []pooledCall
+	// resumingProbe is the last probe with resumption.isSearchOptional, if any.
+	resumingProbe pooledCall
 }
 
 // connection is a pooled transport. connectionPool.mutex guards its other fields.
@@ -102,7 +106,7 @@ func (p *connectionPool) acquireLocked(key, address string) *connection {
 			p.connections = map[string]*connection{}
 		}
 		conn = &connection{Client: transport.NewClient(p.runtime, p.network, address, p.token), address: address, key: key}
-		conn.DialHooks = platform.DialHooks{AdmitRetry: p.admitRedial, OnAccept: p.budget.recordAccept}
+		conn.DialHooks = platform.DialHooks{AdmitRetry: p.admitRedial, OnAccept: func() { p.handleAccept(conn) }}
 		p.connections[key] = conn
 		p.descriptors.count.Add(1)
 	}

@@ -50,7 +50,8 @@ func selectRole(requestType protocol.Type) role {
 type probeState struct {
 	address string
 	// pending is the probe in flight, if any.
-	pending pooledCall
+	pending    pooledCall
+	resumption resumption
 	// isDialCharged is true if the budget has paid a dial for pending.
 	isDialCharged bool
 	// sendTime and answerTime belong to the last probe that ended.
@@ -142,6 +143,7 @@ func (r *router) probeServer(chain *chainView, serverRole role, address string) 
 		if state.pending.Call != nil {
 			body, _ := t.pool.finish(state.pending, regularIdleTimeout)
 			body.Release()
+			t.pool.endResumption(state.pending, &state.resumption, false)
 		}
 		*state = probeState{address: address, watchers: state.watchers, receiptTime: state.receiptTime}
 	}
@@ -189,6 +191,7 @@ func (r *router) collectProbe(chain *chainView, serverRole role) {
 	state.watchers.notify()
 	state.watchers = signalSet{}
 	state.pending = pooledCall{}
+	t.pool.endResumption(call, &state.resumption, err == nil)
 	if errors.Is(err, transport.ErrAbandoned) {
 		return
 	}

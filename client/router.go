@@ -68,8 +68,9 @@ type router struct {
 	mutex  sync.Mutex
 	timers [roleCount]placement.ProbeTimer
 	// congestion decides when to leave a chain that answers, but late.
-	congestion placement.CongestionDetector
-	search     search
+	congestion   placement.CongestionDetector
+	search       search
+	standbyDials placement.StandbyDials
 	// No head is probed for overloadDelay after overloadTime.
 	overloadTime  time.Time
 	overloadDelay time.Duration
@@ -212,7 +213,7 @@ func (r *router) schedulePoll(chain *chainView, now time.Time) {
 	load, t := &chain.load, r.topology
 	if epoch := chain.projection.Load().ID().Number; load.pollTime.IsZero() || load.pollEpoch != epoch {
 		load.pollTime, load.pollEpoch = now, epoch
-		connectionCount := min(t.maxConnectionCount.Load(), int64(maxPollSpread/pollSpreadPerConnection))
+		connectionCount := min(t.pool.maxConnectionCount.Load(), int64(maxPollSpread/pollSpreadPerConnection))
 		if spread := time.Duration(connectionCount) * pollSpreadPerConnection; spread >= minPollSpread {
 			load.pollTime = now.Add(time.Duration(t.runtime.Uint64() % uint64(spread)))
 		}

@@ -32,8 +32,6 @@ const (
 type topology struct {
 	// lastChangeAddress is the server that last committed a change of the map for this client, or nil.
 	lastChangeAddress atomic.Pointer[string]
-	// maxConnectionCount is about the highest that a server has reported.
-	maxConnectionCount atomic.Int64
 
 	runtime    platform.Runtime
 	pool       *connectionPool
@@ -250,8 +248,8 @@ func (t *topology) observeResponse(address string, response *protocol.TopologyRe
 	case m.ClusterID != response.ClusterID:
 		return protocol.Errorf(ErrUnavailable, "server %s belongs to cluster %q, expected %q", address, response.ClusterID, m.ClusterID)
 	}
-	if count := int64(response.ConnectionCount); count > t.maxConnectionCount.Load() {
-		t.maxConnectionCount.Store(count)
+	if count := int64(response.ConnectionCount); count > t.pool.maxConnectionCount.Load() {
+		t.pool.maxConnectionCount.Store(count)
 	}
 	t.observeProjection(response.Projection)
 	return nil
@@ -353,7 +351,8 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 			if isFirstDiscovery {
 				// The rest of the wait was an outage or a silent endpoint, and is no sample of the latency.
 				answerDuration := min(t.mapPoller.getAnswerDuration(), now.Sub(start))
-				o.client.router.recordDiscovery(answerDuration)
+				// Nor is a lookup, which would hide a silent head for as long.
+				o.client.router.recordDiscovery(answerDuration - time.Duration(t.mapPoller.lookupDuration.Load()))
 				o.extendDeadline(o.deadline, answerDuration)
 			}
 			return m, nil

@@ -245,6 +245,16 @@ func (w *sendWindow) hasBacklogLocked() bool {
 	return w.countWaiters() > 0 && w.countWaiters()*(*w.selectOldestQueue())[0].sizeBytes >= minBacklogBytes
 }
 
+// measureQueue returns about the bytes that are queued, and how long they would take at the recent rate.
+func (w *sendWindow) measureQueue() (sizeBytes int, drainTime time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.countWaiters() > 0 {
+		sizeBytes = w.countWaiters() * (*w.selectOldestQueue())[0].sizeBytes
+	}
+	return sizeBytes, time.Duration(float64(w.meanLatency) * float64(sizeBytes) / float64(max(w.inFlightBytes, 1)))
+}
+
 // recordProgress notes that a write in flight made progress from start to end. The time before start does not
 // count, because each new attempt fills a socket buffer, whether or not the server runs.
 func (w *sendWindow) recordProgress(start, end time.Time) {

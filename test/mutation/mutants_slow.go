@@ -59,7 +59,7 @@ var _ = registerMutants([]mutant{
 		{"../client/operation.go", "p.budget.recordLag(lag, now)", ""},
 	}},
 	{"P5", "A client that hears no server closes its connections", testID{"client", "TestCutOffClientDialsRarelyAndKeepsItsConnections"}, []edit{
-		{"../client/monitor.go", "timeout = maxSilence //", "timeout += 0 //"},
+		{"../client/reconnect.go", "timeout = maxSilence //", "timeout += 0 //"},
 	}},
 	{"P5", "A client that hears no server dials in a burst", testID{"client", "TestCutOffClientDialsRarelyAndKeepsItsConnections"}, []edit{
 		{"client/placement/budget.go", "\t\tb.DelayDials(now)\n", ""},

@@ -45,7 +45,7 @@ type DialHooks struct {
 	OnResolve func()
 	// AdmitRetry decides whether a further attempt starts.
 	AdmitRetry func() bool
-	// OnAccept is called once the server's kernel has accepted the connection, before any TLS handshake.
+	// OnAccept is called once the server's kernel has accepted the connection, before any TLS handshake. It may block.
 	OnAccept func()
 }
 
@@ -186,6 +186,10 @@ func (d dialer) openSocket(ctx context.Context, address string) (*tcpConn, error
 	}
 	if d.hooks.OnAccept != nil {
 		d.hooks.OnAccept()
+	}
+	if err := ctx.Err(); err != nil {
+		_ = result.conn.Close() // Nothing was sent.
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
 	socket := newTCPConn(result.conn)
 	socket.connectDuration = result.duration

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// DefaultRetransmissionLimit is where the backoff of TCP's retransmissions ends.
+const DefaultRetransmissionLimit = 2 * time.Minute
+
 // SendState describes the outgoing half of a socket.
 type SendState struct {
 	// AcknowledgedBytes is the total that the peer's kernel has acknowledged.

@@ -63,7 +63,7 @@ func (d *CongestionDetector) Observe(chain *ChainCongestion, sizeBytes int, late
 		return false
 	}
 	probability := now.Sub(previous.lastReceipt).Seconds() * float64(excess) / float64(excessPerMove)
-	if float64(drawBits()>>11)/(1<<53) >= probability {
+	if drawFraction(drawBits) >= probability {
 		return false
 	}
 	d.lastMove = now
@@ -85,3 +85,6 @@ func (d *CongestionDetector) recordLatency(latency time.Duration) (excess time.D
 	}
 	return latency - limit
 }
+
+// drawFraction returns a uniform value from 0 to below 1.
+func drawFraction(drawBits func() uint64) float64 { return float64(drawBits()>>11) / (1 << 53) }
