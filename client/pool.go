@@ -63,7 +63,7 @@ type connectionPool struct {
 	nextSweep   time.Time
 	// chargedDials holds the latest calls for whose dials the budget has paid.
 	chargedDials []pooledCall
-	// resumingProbe is the last probe with resumption.isSearchOptional, if any.
+	// resumingProbe is the last probe whose connection got retransmissionLimit, if any.
 	resumingProbe pooledCall
 }
 

@@ -16,20 +16,15 @@ const (
 	// A connection that has been unacknowledged for retransmissionLimit retransmits at that interval, which is the least
 	// that Linux accepts. It then resumes about when a dial would succeed, and needs neither a handshake nor retries of its writes.
 	retransmissionLimit = time.Second
-	// maxRetransmissionDelay includes the error of the kernel's timers.
-	maxRetransmissionDelay = retransmissionLimit * 5 / 4
-	// resumeTimeout is how long such a connection gets for its answer once the client's link is back.
-	resumeTimeout = 3 * time.Second
+	// maxRetransmissionDelay includes the error of the kernel's timers, and the answer of a busy server.
+	maxRetransmissionDelay = retransmissionLimit * 3 / 2
 )
 
 // resumption is the state of the connection of an unanswered probe.
 type resumption struct {
 	// isLimited is true while retransmissionLimit applies. Without it, TCP's backoff grows to minutes.
 	isLimited bool
-	// isSearchOptional is true if the connection's resumption ends the dials of the search for another chain.
-	// With few clients those are kept, since their handshakes are cheap and the backlog will use their connections.
-	isSearchOptional bool
-	// cutTime is when no server and no kernel was last seen to answer, or zero.
+	// cutTime is the last time at which neither a server nor the peer's kernel answered, or zero. The connection has disconnectTimeout from then.
 	cutTime time.Time
 }
 
@@ -46,10 +41,7 @@ func (p *connectionPool) reviewConnection(probe pooledCall, state *resumption, n
 	isAcknowledged, isLinkProven := probe.IsAcknowledged(), p.budget.isLinkProven(now)
 	if !state.isLimited && !isAcknowledged && probe.LimitRetransmissionTimeout(retransmissionLimit) {
 		state.isLimited = true
-		state.isSearchOptional = p.maxConnectionCount.Load() > placement.FreeConnectionCount
-		if state.isSearchOptional {
-			p.setResumingProbe(probe)
-		}
+		p.setResumingProbe(probe)
 	}
 	if quietTime < disconnectTimeout {
 		return now.Add(disconnectTimeout - quietTime)
@@ -59,7 +51,7 @@ func (p *connectionPool) reviewConnection(probe pooledCall, state *resumption, n
 	}
 	if state.isLimited && !isAcknowledged && !isLinkProven {
 		state.cutTime = now
-	} else if remaining := resumeTimeout - now.Sub(state.cutTime).Abs(); remaining > 0 {
+	} else if remaining := disconnectTimeout - now.Sub(state.cutTime).Abs(); remaining > 0 {
 		return now.Add(remaining)
 	}
 	timeout := disconnectTimeout
@@ -76,13 +68,13 @@ func (p *connectionPool) reviewConnection(probe pooledCall, state *resumption, n
 	return now.Add(reconnectCheckInterval)
 }
 
-// endResumption follows the end of probe.
+// endResumption follows the end of probe. Once its connection has resumed, the search for another chain needs no dial.
 func (p *connectionPool) endResumption(probe pooledCall, state *resumption, isAnswered bool) {
 	if state.isLimited {
 		probe.LimitRetransmissionTimeout(platform.DefaultRetransmissionLimit)
-	}
-	if state.isSearchOptional && isAnswered {
-		p.abandonDials(0)
+		if isAnswered && p.areHandshakesScarce() {
+			p.abandonDials(0)
+		}
 	}
 	*state = resumption{}
 }
@@ -100,33 +92,35 @@ func (p *connectionPool) setResumingProbe(probe pooledCall) {
 	p.resumingProbe = probe
 }
 
-// takeResumingProbe returns resumingProbe at most once: if conn is an optional dial, and no server has answered for linkProofLifetime.
-func (p *connectionPool) takeResumingProbe(conn *connection, now time.Time) (probe pooledCall) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	isOptional := conn.userCount == 1 && slices.ContainsFunc(p.chargedDials, func(call pooledCall) bool { return call.conn == conn })
-	if isOptional && p.resumingProbe.Call != nil && !p.resumingProbe.IsDone() &&
-		measureQuietTime(p.resumingProbe, now) >= linkProofLifetime && !p.budget.isLinkProven(now) {
-		probe, p.resumingProbe = p.resumingProbe, pooledCall{}
-	}
-	return probe
+// areHandshakesScarce is false if the servers have so few clients that each may keep a connection that its backlog could use.
+func (p *connectionPool) areHandshakesScarce() bool {
+	return p.maxConnectionCount.Load() > placement.FreeConnectionCount
 }
 
-// handleAccept is the platform.DialHooks.OnAccept of conn. The first accept after a long silence most likely shows that the
-// client's own link is back. So its handshake waits for the silent connection's next retransmission, and is omitted if that arrives.
-func (p *connectionPool) handleAccept(conn *connection) {
-	p.budget.recordAccept()
-	probe := p.takeResumingProbe(conn, p.runtime.Now())
-	if probe.Call == nil {
-		return
-	}
-	if !probe.IsAcknowledged() {
-		platform.Sleep(p.runtime, maxRetransmissionDelay)
-	}
-	isResumed := probe.IsAcknowledged() || probe.MeasureActivity().LastSign.After(probe.sendTime) && probe.IsDone()
+// takeResumingProbe reports whether conn is the first optional connection since resumingProbe and all servers fell silent for linkProofLifetime.
+func (p *connectionPool) takeResumingProbe(conn *connection, now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isResumed && conn.userCount == 1 {
+	probe := p.resumingProbe
+	isOptional := conn.userCount == 1 && slices.ContainsFunc(p.chargedDials, func(call pooledCall) bool { return call.conn == conn })
+	if !isOptional || probe.Call == nil || probe.IsDone() || measureQuietTime(probe, now) < linkProofLifetime || p.budget.isLinkProven(now) {
+		return false
+	}
+	p.resumingProbe = pooledCall{}
+	return true
+}
+
+// handleAccept is the platform.DialHooks.OnAccept of conn. The first accept after a long silence most likely shows that the client's
+// own link is back. So its handshake waits for the silent connection's next retransmission, and is omitted if that gets an answer.
+func (p *connectionPool) handleAccept(conn *connection) {
+	p.budget.recordAccept()
+	if !p.takeResumingProbe(conn, p.runtime.Now()) {
+		return
+	}
+	platform.Sleep(p.runtime, maxRetransmissionDelay)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if conn.userCount == 1 && p.budget.isLinkProven(p.runtime.Now()) && p.areHandshakesScarce() {
 		conn.DisconnectIfSilent(0)
 	}
 }

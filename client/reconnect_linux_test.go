@@ -97,11 +97,20 @@ func TestConnectionResumesAfterACutAndSparesTheSearchItsHandshake(t *testing.T) 
 	testutil.RequireNoError(t, controlSocket(t, c.server, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 	}))
-	// With TCP's own backoff, the next retransmission would follow 3 s later.
 	_, other := c.startCall(t, true)
+	testutil.RequireNoError(t, platform.PollUntil(t.Context(), socketTimeout, func() error {
+		c.pool.mutex.Lock()
+		defer c.pool.mutex.Unlock()
+		if c.pool.resumingProbe.Call != nil {
+			return errors.New("resumingProbe is set, expected a held handshake")
+		}
+		return nil
+	}))
+	c.pool.budget.recordResult(nil, time.Now()) // This stands for the answer.
 	if count, err := other.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the other server read %d bytes with error %v, expected EOF", count, err)
 	}
+	// With TCP's own backoff, the next retransmission would be over a second later.
 	if !c.probe.IsAcknowledged() || c.probe.IsDone() {
 		t.Errorf("is_acknowledged=%t is_done=%t, expected an open connection that has resumed", c.probe.IsAcknowledged(), c.probe.IsDone())
 	}
@@ -120,10 +129,10 @@ func TestSilentConnectionIsReplacedOnlyAfterItHadTimeToResume(t *testing.T) {
 	time.Sleep(disconnectTimeout - linkProofLifetime)
 	cutTime := time.Now()
 	c.pool.reviewConnection(c.probe, &c.state, cutTime)
-	for _, delay := range []time.Duration{resumeTimeout - time.Millisecond, resumeTimeout} {
+	for _, delay := range []time.Duration{disconnectTimeout - time.Millisecond, disconnectTimeout} {
 		c.pool.budget.recordResult(nil, cutTime.Add(delay))
 		c.pool.reviewConnection(c.probe, &c.state, cutTime.Add(delay))
-		if actual, expected := c.probe.IsDone(), delay == resumeTimeout; actual != expected {
+		if actual, expected := c.probe.IsDone(), delay == disconnectTimeout; actual != expected {
 			t.Errorf("%v after the cut: is_closed = %t, expected %t", delay, actual, expected)
 		}
 	}

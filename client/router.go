@@ -262,13 +262,14 @@ func (r *router) recordReceipt(chain *chainView, class waiterClass, sizeBytes in
 	}
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.search.receiptChain, r.search.receiptTime = chain, now
+	r.standbyDials.RecordReceipt(sizeBytes + writeOverheadBytes)
 	chain.load.avoidance = avoidance{}
 	chain.load.probes[roleHead].stallTime = time.Time{}
 	chain.load.probes[roleHead].receiptTime = now
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	// A backlog spreads over the chains by itself. Moves would only lengthen the interval until
-	// the next one, which the client needs once the backlog is gone.
-	if chain.smallWindow.hasBacklog() || !r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64) {
+	// the next one, which the client needs once the backlog is gone. Other clients' backlogs keep every chain late a little longer.
+	if chain.smallWindow.hasBacklog() || r.standbyDials.HadBacklog(now) || !r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64) {
 		return
 	}
 	// The next chain is likely to need a connection.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/client/placement"
 )
 
 // queueJoinDelays has the delay after which an append also waits in a second, a third and a fourth queue. It counts
@@ -107,22 +106,23 @@ func (f *failover) addStandby(now time.Time) bool {
 			return true
 		}
 	}
-	queuedBytes, drainTime := f.candidates[f.active].window.measureQueue()
-	f.router.connectToFirst(unconnected, placement.Backlog{SizeBytes: queuedBytes, DrainTime: drainTime / time.Duration(1+len(f.standbys))}, now, f.operation.signal)
+	f.router.connectToFirst(unconnected, f.candidates[f.active].window.estimateQueuedBytes(), now, f.operation.signal)
 	return false
 }
 
 // connectToFirst probes the first of chains that is neither impaired nor has failed a
-// recent probe, if backlog justifies that and the budget admits it. It notifies watcher when the probe ends.
-func (r *router) connectToFirst(chains []*chainView, backlog placement.Backlog, now time.Time, watcher platform.Signal) {
+// recent probe, if queuedBytes justify that and the budget admits it. It notifies watcher when the probe ends.
+func (r *router) connectToFirst(chains []*chainView, queuedBytes int, now time.Time, watcher platform.Signal) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.standbyDials.IsDue(backlog, int(r.topology.pool.maxConnectionCount.Load()), now, r.topology.runtime.Uint64) {
+	if !r.standbyDials.IsDue(queuedBytes, int(r.topology.pool.maxConnectionCount.Load()), now, r.topology.runtime.Uint64) {
 		return
 	}
 	for _, chain := range chains {
 		if state := &chain.load.probes[roleHead]; !isAvoidedForFault(chain, now) && !isReadOnly(chain) && now.Sub(state.answerTime).Abs() >= recoveryProbeInterval {
-			r.probeHead(chain, nil, now)
+			if r.probeHead(chain, nil, now).IsZero() {
+				r.standbyDials.RecordDial(now)
+			}
 			state.addWatcher(watcher)
 			return
 		}

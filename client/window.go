@@ -241,18 +241,19 @@ func (w *sendWindow) hasBacklog() bool {
 	return w.hasBacklogLocked()
 }
 
-func (w *sendWindow) hasBacklogLocked() bool {
-	return w.countWaiters() > 0 && w.countWaiters()*(*w.selectOldestQueue())[0].sizeBytes >= minBacklogBytes
-}
+func (w *sendWindow) hasBacklogLocked() bool { return w.estimateQueuedBytesLocked() >= minBacklogBytes }
 
-// measureQueue returns about the bytes that are queued, and how long they would take at the recent rate.
-func (w *sendWindow) measureQueue() (sizeBytes int, drainTime time.Duration) {
+func (w *sendWindow) estimateQueuedBytes() int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.countWaiters() > 0 {
-		sizeBytes = w.countWaiters() * (*w.selectOldestQueue())[0].sizeBytes
+	return w.estimateQueuedBytesLocked()
+}
+
+func (w *sendWindow) estimateQueuedBytesLocked() int {
+	if w.countWaiters() == 0 {
+		return 0
 	}
-	return sizeBytes, time.Duration(float64(w.meanLatency) * float64(sizeBytes) / float64(max(w.inFlightBytes, 1)))
+	return w.countWaiters() * (*w.selectOldestQueue())[0].sizeBytes
 }
 
 // recordProgress notes that a write in flight made progress from start to end. The time before start does not
