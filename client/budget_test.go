@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -281,4 +283,36 @@ func TestClosingALostConnectionDelaysOtherDialsOnlyIfACallReplacesIt(t *testing.
 			}
 		})
 	}
+}
+
+// slowLookupRuntime delays each dial, as the lookup of its host's name does. The simulated network has no names.
+type slowLookupRuntime struct {
+	platform.Runtime
+	lookupDuration time.Duration
+}
+
+func (r slowLookupRuntime) Go(task func()) {
+	caller, _, _, _ := runtime.Caller(1)
+	isDial := strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".registerCall")
+	r.Runtime.Go(func() {
+		if isDial {
+			platform.Sleep(r.Runtime, r.lookupDuration)
+		}
+		task()
+	})
+}
+
+func TestSlowLookupDoesNotHideAPausedHeadFromANewClient(t *testing.T) {
+	// One lookup precedes the map. Those of the paused head and of the next one overlap.
+	const lookupDuration, maxDelay = 5 * time.Second, 2 * time.Second
+	runMockWithLoad(t, 20, func(m *mockCluster, _ *Client) {
+		ranking := m.rankChains()
+		m.chains[ranking[0]].servers[0].process.SetPaused(true)
+		config := Config{Endpoints: []string{m.chains[ranking[19]].servers[2].server.Address}, Timeout: time.Minute}
+		c, err := New(platform.Inject(config, slowLookupRuntime{m.process, lookupDuration}, m.sockets))
+		m.requireSuccess(err)
+		if _, latency := m.appendText(c, "camera", "frame"); latency < 2*lookupDuration || latency > 2*lookupDuration+maxDelay {
+			t.Errorf("latency = %v, expected two lookups of %v and at most %v", latency, lookupDuration, maxDelay)
+		}
+	})
 }

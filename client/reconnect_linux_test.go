@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -20,12 +22,33 @@ import (
 
 const socketTimeout = 30 * time.Second
 
-// cutConnection is a client's connection whose server's socket drops every packet.
+// cutConnection is a client's connection whose server's socket drops every packet, and that client's platform.Runtime.
 type cutConnection struct {
-	pool   *connectionPool
-	server net.Conn
-	probe  pooledCall
-	state  resumption
+	platform.System
+	// While isAnswering is true, a server seems to answer at the end of each platform.Sleep of the client.
+	isAnswering atomic.Bool
+	pool        *connectionPool
+	server      net.Conn
+	probe       pooledCall
+	state       resumption
+}
+
+// answeringSignal records a response after each wait.
+type answeringSignal struct {
+	platform.Signal
+	pool *connectionPool
+}
+
+func (s answeringSignal) Wait(ctx context.Context, timeout time.Duration) bool {
+	defer func() { s.pool.budget.recordResult(nil, time.Now()) }()
+	return s.Signal.Wait(ctx, timeout)
+}
+
+func (c *cutConnection) NewSignal() platform.Signal {
+	if c.isAnswering.Load() {
+		return answeringSignal{c.System.NewSignal(), c.pool}
+	}
+	return c.System.NewSignal()
 }
 
 func controlSocket(t *testing.T, conn net.Conn, control func(descriptor int) error) (err error) {
@@ -44,7 +67,7 @@ func (c *cutConnection) startCall(t *testing.T, isCharged bool) (pooledCall, net
 	conn := c.pool.acquire(listener.Addr().String())
 	// The hook must not run before the pool knows that the dial is charged.
 	c.pool.mutex.Lock()
-	call := c.pool.startOn(conn, 0, protocol.TypeTopology, nil, nil, c.pool.runtime.NewSignal())
+	call := c.pool.startOn(conn, 0, protocol.TypeTopology, nil, nil, platform.System{}.NewSignal())
 	if isCharged {
 		c.pool.chargedDials = append(c.pool.chargedDials, call)
 	}
@@ -58,10 +81,11 @@ func (c *cutConnection) startCall(t *testing.T, isCharged bool) (pooledCall, net
 
 // newCutConnection returns after linkProofLifetime of silence, which outlasts four retransmissions.
 func newCutConnection(t *testing.T) *cutConnection {
-	client, err := New(Config{Endpoints: []string{"127.0.0.1:1"}})
+	c := &cutConnection{}
+	client, err := New(platform.Inject(Config{Endpoints: []string{"127.0.0.1:1"}}, c, platform.TCP{}))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
-	c := &cutConnection{pool: client.pool}
+	c.pool = client.pool
 	c.pool.maxConnectionCount.Store(placement.FreeConnectionCount + 1)
 	first, server := c.startCall(t, false)
 	if controlSocket(t, server, func(descriptor int) error {
@@ -80,7 +104,7 @@ func newCutConnection(t *testing.T) *cutConnection {
 	testutil.RequireNoError(t, controlSocket(t, server, func(descriptor int) error {
 		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	}))
-	c.server, c.probe = server, c.pool.start(first.conn.address, protocol.TypeTopology, nil, nil, c.pool.runtime.NewSignal())
+	c.server, c.probe = server, c.pool.start(first.conn.address, protocol.TypeTopology, nil, nil, platform.System{}.NewSignal())
 	testutil.RequireNoError(t, platform.PollUntil(t.Context(), socketTimeout, func() error {
 		if c.pool.reviewConnection(c.probe, &c.state, c.probe.sendTime.Add(retransmissionLimit)); !c.state.isLimited {
 			return errors.New("isLimited = false, expected true")
@@ -97,16 +121,8 @@ func TestConnectionResumesAfterACutAndSparesTheSearchItsHandshake(t *testing.T) 
 	testutil.RequireNoError(t, controlSocket(t, c.server, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 	}))
+	c.isAnswering.Store(true)
 	_, other := c.startCall(t, true)
-	testutil.RequireNoError(t, platform.PollUntil(t.Context(), socketTimeout, func() error {
-		c.pool.mutex.Lock()
-		defer c.pool.mutex.Unlock()
-		if c.pool.resumingProbe.Call != nil {
-			return errors.New("resumingProbe is set, expected a held handshake")
-		}
-		return nil
-	}))
-	c.pool.budget.recordResult(nil, time.Now()) // This stands for the answer.
 	if count, err := other.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the other server read %d bytes with error %v, expected EOF", count, err)
 	}

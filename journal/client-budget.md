@@ -122,7 +122,7 @@ Not run: the mixed profile, keyed appends, `put`, a pause with 9,000 clients, an
 - A starved searcher woke after its evidence had expired, and each reconnection started its delay anew, so it never moved. The evidence now lasts longer under lag, and the delay counts from the start of the search.
 - The map's refresh was background work, so the polls of a chain whose servers were all destroyed kept it waiting, and a client with an old map timed out after a restore. The restore seeds and a tester, a model, found that.
   After a failure, one dial in 6 s now needs no admission, and goes to a server of another chain. A poller starts anew when the map replaces its servers.
-- A dial was abandoned while it still waited for a slow name server, so none survived. Its time now starts with the address, which did not end [that case](#open). The same tester found it, and that a new client ignored its endpoint's chain while it searched unreachable ones. After a silent chain, the search now tries those whose epoch it knows.
+- A dial was abandoned while it still waited for a slow name server, so none survived. Its time now starts with the address, which did not end [that case](bugs/fixoverload-slow-lookup-abandons-every-dial.md). The same tester found it, and that a new client ignored its endpoint's chain while it searched unreachable ones. After a silent chain, the search now tries those whose epoch it knows.
 - A client without a map kept its lost connections to the only endpoints for 23 s, since no server had answered. Seed 11 of `TestSeedsWithReplacedDisks` broke P5 by that. The map's poller now replaces them after 3 s, as before.
 - Calls that waited for the breaker took a slot of the window first. Each then woke the next for ever. The breaker now comes first.
 - Without the late moves, a stream on chains with a latency of 0.1 s waited 1.003 s for a paused member in one seed of CI. A stalled append is now hedged at an age of 250 ms, unless the usual latency is above that.
@@ -130,13 +130,12 @@ Not run: the mixed profile, keyed appends, `put`, a pause with 9,000 clients, an
 
 ## Open
 
-- **A new client whose lookups take 5 s needs 20 to 26 s behind a paused head**, against 16 s before. Its first latency estimate includes a lookup, so a suspicion takes 6 s. Each timeout of the handshake ends that suspicion, and the other chain's answer expires meanwhile. A dial's timeout should itself count as silence.
 - **K20** had no failed append, but one took 17.4 s, in one run. Its backlog grew to the end.
 - Ordinary appends were timed only on a noisy machine: 4 chains, TLS, 1,024 clients, four alternating runs. 0e7f4830 had 127,000 to 173,000 a second, and 38b2160c 81,000 to 165,000. The rate followed the host's steal. With the least, they had 161,000 and 173,000 against 165,000.
 
 ## Not built
 
-- **A shorter maximum for TCP's retransmission timeout** would let a kept connection resume without a handshake. It needs Linux 6.15, and repeats segments on a slow link.
+- **A shorter maximum for TCP's retransmission timeout** would let a kept connection resume without a handshake. It needs Linux 6.15, and repeats segments on a slow link. It was [built later](backlog-time.md), for silent connections on short links.
 - **Opening the new connection before closing the old** costs the same handshake, and one more dial for each 2 s of a cut.
 
 ## Costs

@@ -95,7 +95,6 @@ var openBugs = []bug{
 	{id: "reply-3", unreproduced: "no script is written yet"},
 	{id: "interface-3", unreproduced: "no script is written yet"},
 	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
-	{id: "lookup-1", script: "fixoverload_slow_lookup_abandons_every_dial", isSlow: true},
 	{id: "generation-1", unreproduced: "it was found by reading, and no script is written yet"},
 	{id: "spool-1", script: "fixlate_spool_restored_in_place_reports_false_loss", isSlow: true},
 	{id: "found-35", unreproduced: "no script is written yet"},

@@ -1,0 +1,90 @@
+# Where the time of a backlog goes
+
+## Questions for separate machines
+
+One machine cannot answer these, because its clients and servers share their cores, and its loopback has neither a delay nor a cost per packet.
+
+1. After a cut of 10 s at the peak, how much of the time until the backlog has cleared is dead time, handshakes, computing and waiting? That needs the full size.
+2. Which appends of the mixed peak exceed 150 ms, and why?
+3. What does each change to the client's recovery gain? A quarter or half of the size, with the same ratios, suffices.
+4. What do all changes together gain at full size, beside v0.6 on the same machines? Does P5 hold with mixed sizes, with keys, and after a power loss?
+
+## Method
+
+The full size is 20 chains on 60 virtual machines, the registry on 3, and 40 load machines. All but the registry's have 4 cores, and their traffic passes a user-space tunnel on those cores.
+Every run has a new cluster with TLS and one token. Each load machine runs:
+
+```sh
+chainstore bench --profile 4k --connections 500 --rate 3750 --zipf 1 --verify-every 100 --start-at TIME    # 225 connections for 9,000 clients
+```
+
+The measured builds also record the end of every append in steps of 100 ms, serve profiles, and can add a key to each append. A UDP echo shows when each machine's link is back.
+A load machine has **cleared** once its last append from before that time has returned. **The limit** is the backlog divided by a closed loop's rate.
+
+## Before, at e3db9d4e
+
+A closed loop of 20,000 clients took 342,000 appends/s, so the backlog of 1.54 million needs 4.5 s. No append failed, and no sampled receipt read back wrong.
+
+| A cut of 10 s | Half | 90% | Last | Limit | New connections per client | An append in the head, median chain |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9,000 clients | 6.9 s | 8.0 s | 15.7 s | 4.5 s | 3.9 | 0.33 s |
+| 20,000 clients | 10.0 s | **11.1 s** | 22.1 s | 4.5 s | 4.2 | 0.68 s |
+
+| Median share up to the 90%; 9,000 and 20,000 clients | Heads | Middles | Tails | Load |
+| --- | --- | --- | --- | --- |
+| Computing: the product, user and kernel | 31; 36% | 14; 12% | 9; 8% | 42; 44% |
+| Sending: the tunnel | 33; 34% | 20; 18% | 16; 14% | 16; 20% |
+| Taken by the host (steal) | 11; 7% | 10; 5% | 12; 8% | 9; 6% |
+| Idle | 24; 20% | 55; 62% | 59; 70% | 30; 26% |
+| Thousand packets a second, in and out | 32; 42 | 6; 5 | 4; 3 | 15; 20 |
+
+Disks were not sampled. They [synced 2.2 GB/s](time-breakdown.md) on such machines, and took under 0.1 here.
+
+**There is no dead time, and the heads are the limit.** With 20,000 clients, the cluster stored 84,000, 168,000 and 226,000 appends in the first three seconds, while the heads accepted 49,000 connections.
+Handshakes and greetings took 17% of a head's profile, and the lookups of retried writes 5.5%. A head passed 2.7 packets per append, as many as in the closed loop: each client had 8 writes in flight, spread over three connections.
+In a client, 57% was the loop of the waiting appends, and 9% handshakes. No session resumes, and [that would gain little](recovery-storm.md).
+
+**The last ones** were load machines whose hosts took 54 and 45% of their time. They were 6 and 9% idle, so they were too slow for their own backlog. The chains took 4,100 to 20,600 appends/s, mostly by their steal time.
+
+## Changes to the client's recovery
+
+A connection that was cut waits for TCP's backoff until 12.6 s. So each client made a handshake with the chain that its search had reached, moved there, replaced its old connection, and retried its writes.
+It then connected to further chains for its backlog, and again because their receipts were late.
+
+| Question | Now |
+| --- | --- |
+| When does a cut connection resume? | After 1 s without an acknowledgment it retransmits once a second (`TCP_RTO_MAX_MS`, Linux 6.15), until its probe ends. Not if its round trip exceeds 250 ms |
+| When is it replaced? | As before, but no earlier than 5 s after the link's return |
+| What becomes of the search's dial? | Its handshake waits 1.5 s. If a server has answered by then, and servers have over 100 connections, it is omitted. So a client of a swamped head keeps its alternative |
+| Who connects for a backlog? | With over 100 connections at a head: each client at random, at a rate that is proportional to its backlog's remaining time, and inverse to that number. With 2 MiB queued, at once |
+| Who moves for congestion? | Not a client that had such a backlog within 5 s |
+
+These are single runs with 1,000 clients per chain. The rows of one group ran on the same machines, but a host's steal time changes within minutes, so the counts say more than the times.
+"New connections" includes those that are closed before their handshake.
+
+| Chains | Client | Cleared: half; 90%, s | New connections per client | Thousand appends in the first 2 s | Highest steal of a head |
+| --- | --- | --- | --- | --- | --- |
+| 5 | e3db9d4e | 7.5; 7.7 and 15.3; 15.3 | 3.6 and 5.8 | 43 and 49 | 17 and 68% |
+| | Only the retransmissions, and keeping the connection | 9.4; 9.5 | 3.6 | 104 | 57% |
+| | That, with hardly any dial for a backlog | 7.7; 7.9 | 2.4 | 131 | 52% |
+| | That, and pending dials end with the resumption | 7.3; 8.1 | 1.9 | 143 | 23% |
+| | That, with a backlog's dials spread over 5 s | 8.5; 8.7 | 2.2 | 157 | 56% |
+| 10 | With the cheaper waiting of the client, and coalesced writes | 12.3; 12.3, 10.7; 10.7 and 10.8; 10.8 | 4.9, 4.7 and 4.4 | | 31, 7 and 8% |
+| | Alternating with it: the resumption, and dials by the mean latency | 9.7; 9.7, 7.0; 7.7 and 6.0; 6.4 | 3.7, 3.5 and 3.3 | 354 in the second | 41, 7 and 8% |
+| 10 | Dials by the measured rate | 9.3; 9.5 and 9.2; 9.4 | 2.9 and 2.6 | 386 and 372 | 67 and 65% |
+| | That, and no move for congestion after a backlog | 9.5; 9.6 and 9.4; 9.5 | 2.1 and 1.3 | 404 and 409 | 66 and 68% |
+| 10 | **As built:** a slow head's clients keep their alternative and their connection, and a dial stays due | 6.2; 6.4 and 5.1; 5.4 | 1.8 and 1.2 | 302 and 404 | 24 and 28% |
+
+### Failures and wrong guesses
+
+- **TCP's backoff is dead time.** The search's dial ended it within a second. The kernel's limit alone, set for the whole load machine at full size, gave 12.0; 13.7 s against 10.0; 11.1, with more steal time: the client still made every handshake.
+- **The mean latency predicts a backlog's end.** It includes the outage, so nearly every client dialed. That is the commit "Let a silent connection resume after a cut, and exclude a lookup from the first latency".
+- **An acknowledgment shows that the old chain will do.** The kernel of a head with 67% steal time acknowledges too. Its clients dropped their alternative, replaced their connection after 3 s, and ended 4 s after the rest.
+- **Omitting the handshake is always right.** With 100 clients, each dialed that chain again for its backlog: 9.2 dials and 2.7 connections, against 8.1 and 2.3.
+- **The mixed load suffers from needless moves.** At 32,000 appends/s on 5 chains, the p99 was 639 and 864 ms. It was 1,615 without moves for congestion, 399 with a search that dials 150 ms later, and 875 with both. The moves stay, and one run does not justify a later search.
+
+### Costs
+
+- Behind three or more hosts in a row that are unreachable, an append waits 1.5 s longer, once.
+- At a head with over 100 connections, a backlog under 2 MiB reaches a chain without a connection at least 1 s later.
+- The kernel itself ends such a connection after about 14 s without an acknowledgment. The client replaces it after 12 s anyway.
