@@ -12,7 +12,7 @@ Roofline: a connection's reader needs about 0.85 ns per byte (the socket 0.2, AE
 Lanes replace the stripes. A piece states its batch's offset and its own position, so it needs no announcement, and each lane has its own reader.
 The reader that completes a batch verifies it. Whichever reader completes the next batch of the log delivers all that are ready, so there is no further task, and no hand-over.
 
-- A short link has 4 lanes and pieces of up to 512 KiB, so an ordinary batch is one piece. Below 200 MB/s it uses only the first lane. A long link keeps the stripes' 8 connections, 64 KiB and limit in flight.
+- A short link has 4 lanes and pieces of up to 512 KiB, so an ordinary batch is one piece. Below 200 MB/s, [now 300](link-cost.md), it uses only the first lane. A long link keeps the stripes' 8 connections, 64 KiB and limit in flight.
 - A batch of up to 16 KiB stays on the stream along the chain, and is written by the task that accepts it. Offsets no longer wait behind batches.
 - The middle member relays each piece as it arrives, except the one that completes its batch. So the tail still never has a batch that the middle has refused.
 - The end of any lane ends the stream, which resumes at a batch boundary.
@@ -61,4 +61,4 @@ The kernel's rate was no better at 100 Mbit/s, probably because a burst of two p
 ## Congestion control
 
 Reno instead of BBR, on the lanes, saved 5 to 8% of the servers' CPU for 8 MiB blobs on a quiet machine, and changed no rate. For every connection, it gave 5% more appends of 4 KiB. It was not adopted, since it matters only on a host whose operator has chosen BBR, and
-on a congested link a loss-based lane would yield to readers that use BBR.
+on a congested link a loss-based lane would yield to readers that use BBR. [Later measurements](link-cost.md#congestion-control) reversed that.
