@@ -9,7 +9,14 @@ With links of 250 MB/s, one chain took 213 MB/s of mixed appends, and NATS 240. 
 
 ## Result
 
-RESULTS
+The target of 240 MB/s is **missed**. These are alternating runs against the parent of these changes.
+
+| Mixed sizes on links of 250 MB/s | Before | After |
+| --- | --- | --- |
+| Shared, MB/s | 213, 212, 212 | 230, 230, 228 |
+| Its p99, ms | 61, 67, 52 | 49, 52, 58 |
+
+In an earlier quiet series NATS had 240 MB/s, 232 with an MTU of 1,500, and 219 at 4 KiB, where the chain had 217 with BBR and 222 with Reno. Those are single runs.
 
 ## Every byte on the head's outgoing link
 
