@@ -1,7 +1,9 @@
 package batcher
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -29,11 +31,18 @@ type receiptGroup struct {
 	// loop may be nil.
 	loop     *platform.EventLoop
 	receipts []receipt
+	start    time.Time
 }
 
 func (g receiptGroup) send() {
+	var sum time.Duration
 	for _, next := range g.receipts {
 		next.waiter.Complete(next.entry, nil)
+		sum += time.Since(g.start)
+	}
+	tReceipt.Add(sum/time.Duration(len(g.receipts)), len(g.receipts))
+	if d := time.Since(g.start); d > 15*time.Millisecond {
+		probe.Event("receipt", d)
 	}
 }
 
@@ -63,7 +72,7 @@ func (r Receipts) Send(runtime platform.Runtime) {
 				receipts := group.takeTaskReceipts()
 				runtime.Go(func() {
 					platform.GrowStack()
-					receiptGroup{receipts: receipts}.send()
+					receiptGroup{receipts: receipts, start: group.start}.send()
 				})
 			}
 		}
@@ -79,7 +88,7 @@ func (r Receipts) groupByLoop() (groups []receiptGroup, writeCount int) {
 			groupIndex := slices.IndexFunc(groups, func(group receiptGroup) bool { return group.loop == write.Loop })
 			if groupIndex < 0 {
 				groupIndex = len(groups)
-				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, writeCount/(groupIndex+1))})
+				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, writeCount/(groupIndex+1)), time.Now()})
 			}
 			groups[groupIndex].receipts = append(groups[groupIndex].receipts, receipt{write.Waiter, &pending.Entries[index], write.Connection})
 		}
