@@ -10,7 +10,7 @@ production_flags="--secure --archive-disks 2"
 measure_case() {
   [[ $1 =~ $case_pattern ]] || return 0
   printf '%s: ' "$1"
-  DEV_FLAGS=$2 "$(dirname "$0")/measure.sh" "$binary" "$3" 1 "${RUN_SECONDS:-$4}" --verify-every 20 "${@:5}"
+  DEV_FLAGS=$2 "$(dirname "$0")/measure.sh" "$binary" "$3" 1 "$4" --verify-every 20 "${@:5}"
 }
 
 measure_case 4k "" "$tmpfs_directory" 8 --profile 4k --connections 512 --zipf 1

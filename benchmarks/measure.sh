@@ -30,7 +30,7 @@ fi
 # Each process connects, writes its data set, and then waits until the file `start` exists.
 for ((index = 0; index < process_count * (${#reader_flags[@]} > 0 ? 2 : 1); index++)); do
   if ((index == process_count)); then set -- "${reader_flags[@]}"; fi
-  env ${BENCH_ENV:-} "$binary" bench --endpoints "127.0.0.1:$base_port" --json --duration "${seconds}s" "$@" >"$directory/result$index.json" \
+  "$binary" bench --endpoints "127.0.0.1:$base_port" --json --duration "${seconds}s" "$@" >"$directory/result$index.json" \
     --before-command "cd '$directory' && touch ready$index && while [ -e ready$index ] && [ ! -e start ]; do sleep 0.01; done" &
   bench_pids+=($!)
 done
@@ -41,11 +41,9 @@ for index in "${!bench_pids[@]}"; do
   done
 done
 read -r start_ticks start_bytes start_read_bytes < <(print_counters)
-[[ -z ${PROBE:-} ]] || date +%s%6N >$PROBE/times
 touch "$directory/start"
 sleep "$seconds"
 read -r end_ticks end_bytes end_read_bytes < <(print_counters)
-[[ -z ${PROBE:-} ]] || date +%s%6N >>$PROBE/times
 exit_code=0
 for pid in "${bench_pids[@]}"; do wait "$pid" || exit_code=$?; done
 

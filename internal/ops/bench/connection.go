@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -53,9 +52,6 @@ func (c *connection) measureAppend(ctx context.Context, sizeBytes int, scheduled
 	stored, copies, err := c.appendBlob(ctx, sizeBytes)
 	if err != nil {
 		return err
-	}
-	if d := time.Since(scheduled); d > 40*time.Millisecond && sizeBytes <= 64<<10 && c.load.config.Rate > 0 {
-		probe.Event("slow", d)
 	}
 	c.load.meter.recordAppend(c.index, sizeBytes, copies, scheduled, time.Now())
 	c.keepBlob(stored, c.load.config.VerifyEvery)

@@ -7,7 +7,6 @@ package replication
 
 import (
 	"cmp"
-	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"log/slog"
 	"slices"
 	"sync"
@@ -251,8 +250,6 @@ func (r *Replica) acceptBatch(accepted *batch.Batch, storage *buffer.Buffer, now
 		r.timing.PendingSince = now
 	}
 	accepted.Storage = storage
-	age := now.Sub(time.Unix(0, accepted.UnixNanos))
-	tAccept.Add(age, len(accepted.Entries))
 	r.window = append(r.window, pendingBatch{accepted, storage, now})
 	// Go runs the task that was woken last on this thread, and the others once a sleeping thread has woken.
 	// The successors have further to go than the writer.
@@ -277,5 +274,3 @@ func (l headLog) AppendBatch(built *batch.Batch, storage *buffer.Buffer, now tim
 		}
 	})
 }
-
-var tAccept, tWrite, tSynced, tMark = probe.New("@accept"), probe.New("*writer"), probe.New("@synced"), probe.New("*mark")

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -101,7 +100,6 @@ func (r *Replica) writeMark(mark uint64) error {
 	start := r.Runtime.Now()
 	err := r.WriteMark(mark)
 	duration := r.Runtime.Now().Sub(start).Abs()
-	tMark.Add(duration, 1)
 	r.updateState(func() {
 		r.markDuration = duration
 		r.isMarking = false
@@ -118,13 +116,6 @@ func (r *Replica) writeGroup(batches []*batch.Batch) error {
 	start := r.Runtime.Now()
 	err := r.WriteBatches(batches)
 	duration := r.Runtime.Now().Sub(start).Abs()
-	tWrite.Add(duration, 1)
-	for _, b := range batches {
-		tSynced.Add(start.Add(duration).Sub(time.Unix(0, b.UnixNanos)), len(b.Entries))
-	}
-	if duration > 12*time.Millisecond {
-		probe.Event("write", duration)
-	}
 	end := batches[len(batches)-1].Range().End
 	r.updateState(func() {
 		r.groups.recordWrite(duration, end-batches[0].Offset)

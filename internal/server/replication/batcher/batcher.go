@@ -5,7 +5,6 @@ package batcher
 import (
 	"errors"
 	"fmt"
-	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -173,10 +172,6 @@ func (b *Batcher) Commit(watermark, recordedWatermark uint64, now time.Time) Rec
 // observeCommit updates the figures that pace the batches. The caller holds mutex.
 func (b *Batcher) observeCommit(committed *pendingBatch, now time.Time) {
 	latency := now.Sub(committed.acceptedAt)
-	tCommit.Add(now.Sub(time.Unix(0, committed.UnixNanos)), len(committed.writes))
-	if latency > 20*time.Millisecond {
-		probe.Event("commit", latency)
-	}
 	b.uncommittedBytes -= uint64(len(committed.Bytes))
 	b.uncommittedWriteCount -= len(committed.writes)
 	b.commitRate.Finish(committed.mark, len(committed.Bytes), now)

@@ -2,7 +2,6 @@ package batcher
 
 import (
 	"context"
-	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -55,7 +54,7 @@ func (b *Batcher) isReady(queue *writeQueue, isDue bool) bool {
 		return b.fitsLargeBatchInGroup() || b.hasRoomForLargeBatch(int(uncommittedBytes))
 	case b.isPipelineFull():
 		isWorthwhile := queue.queuedBytes >= targetBatchBytes || (isDue || b.hasBatchShare(queue)) && b.isCommittingOnTime()
-		return isWorthwhile && uncommittedBytes < smallWindowLimit && uncommittedBytes < smallWindowMultiple*uint64(b.commitRate.SizeBytes)
+		return isWorthwhile && uncommittedBytes < smallWindowMultiple*uint64(b.commitRate.SizeBytes)
 	}
 	return queue.queuedBytes >= targetBatchBytes || isDue || b.hasBatchShare(queue) || queue.countWrites() >= b.writers.computeBatchThreshold()
 }
@@ -122,7 +121,6 @@ func (b *builder) run() {
 		if len(step.large) > 0 {
 			b.buildBatch(step.large, &b.largeWrites)
 		}
-		tBuild.Add(time.Since(now), 1)
 		switch {
 		case len(step.small)+len(step.large)+len(step.canceled) > 0:
 		case step.isCommitRecordDue:
@@ -247,21 +245,6 @@ func (b *builder) logBatch(pending pendingBatch, storage *buffer.Buffer) {
 	b.throttle.debtBytes += float64(len(pending.Bytes))
 	b.offset, b.loggedWatermark = pending.Range().End, pending.Watermark
 	pending.acceptedAt = b.config.Runtime.Now()
-	var sum, longest time.Duration
-	for _, w := range pending.writes {
-		sum += pending.acceptedAt.Sub(w.ArrivalTime)
-		longest = max(longest, pending.acceptedAt.Sub(w.ArrivalTime))
-	}
-	if n := len(pending.writes); n > 0 {
-		tQueue.Add(sum/time.Duration(n), n)
-		tSize.Add(time.Duration(n)*1000, 1)
-		tWindow.Add(time.Duration(len(b.window))*1000, 1)
-	}
-	if pending.queue == &b.largeWrites && len(pending.Bytes) > 4<<20 {
-		probe.Event("large", 0)
-	} else if longest > 20*time.Millisecond && pending.queue == &b.smallWrites {
-		probe.Event("queue", longest)
-	}
 	staged := &stagedBatch{pendingBatch: pending, storage: storage}
 	switch {
 	case !b.addToWindow(staged):
@@ -275,7 +258,3 @@ func (b *builder) logBatch(pending pendingBatch, storage *buffer.Buffer) {
 		b.copyAndAppend(staged)
 	}
 }
-
-var smallWindowLimit, backlogBatchBytes = uint64(probe.Setting("WINDOW_KB", 1<<20) << 10), probe.Setting("BATCH_KB", 256) << 10
-
-var tBuild, tQueue, tSize, tWindow, tCommit, tReceipt = probe.New("*builder"), probe.New("queue"), probe.New("n"), probe.New("win"), probe.New("@commit"), probe.New("receipt")

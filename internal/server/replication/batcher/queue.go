@@ -89,7 +89,7 @@ func sumBytes(writes []*Write) (sizeBytes int) {
 // canceled instead.
 func (q *writeQueue) takeBatch(canceled *[]*Write) []*Write {
 	sizeBytes := sumBytes(q.writes)
-	for (sizeBytes < targetBatchBytes || sizeBytes < backlogBatchBytes && q.backlog.hasAgeShare && q.queuedBytes > 8<<20) && q.backlog.writeCount > 0 {
+	for sizeBytes < targetBatchBytes && q.backlog.writeCount > 0 {
 		write := q.backlog.pop()
 		sizeBytes += write.sizeBytes
 		q.writes = append(q.writes, write)

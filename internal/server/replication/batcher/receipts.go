@@ -1,9 +1,7 @@
 package batcher
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/probe"
 	"slices"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -31,18 +29,11 @@ type receiptGroup struct {
 	// loop may be nil.
 	loop     *platform.EventLoop
 	receipts []receipt
-	start    time.Time
 }
 
 func (g receiptGroup) send() {
-	var sum time.Duration
 	for _, next := range g.receipts {
 		next.waiter.Complete(next.entry, nil)
-		sum += time.Since(g.start)
-	}
-	tReceipt.Add(sum/time.Duration(len(g.receipts)), len(g.receipts))
-	if d := time.Since(g.start); d > 15*time.Millisecond {
-		probe.Event("receipt", d)
 	}
 }
 
@@ -72,7 +63,7 @@ func (r Receipts) Send(runtime platform.Runtime) {
 				receipts := group.takeTaskReceipts()
 				runtime.Go(func() {
 					platform.GrowStack()
-					receiptGroup{receipts: receipts, start: group.start}.send()
+					receiptGroup{receipts: receipts}.send()
 				})
 			}
 		}
@@ -88,7 +79,7 @@ func (r Receipts) groupByLoop() (groups []receiptGroup, writeCount int) {
 			groupIndex := slices.IndexFunc(groups, func(group receiptGroup) bool { return group.loop == write.Loop })
 			if groupIndex < 0 {
 				groupIndex = len(groups)
-				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, writeCount/(groupIndex+1)), time.Now()})
+				groups = append(groups, receiptGroup{write.Loop, make([]receipt, 0, writeCount/(groupIndex+1))})
 			}
 			groups[groupIndex].receipts = append(groups[groupIndex].receipts, receipt{write.Waiter, &pending.Entries[index], write.Connection})
 		}
