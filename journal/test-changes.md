@@ -330,3 +330,8 @@ The event loops no longer have batches of their own ([read-pacing.md](read-pacin
 ## Many TLS records per system call
 
 `TestLargeRecordsTakeOneReadEachAndEndIt` became `TestLargeRecordsShareASystemCallAndEachEndsARead` ([connection-cost.md](connection-cost.md)). Each read must still end with its record, and all records must now take one system call.
+
+## A retry waits for its own first attempt
+
+`Batcher.WaitForSubmitted` is [gone](head-cost.md#changes), with its two tests, their mutants, and the check of `holdsThrough`. The head registers a first attempt before the batcher has it, so the inbox and the backlog
+are no cases of their own. `TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther` and three cases of `TestHandleDecidesEachWrite` replace them, with two new mutants. The tests of R4 are unchanged, and still kill theirs.
