@@ -8,10 +8,7 @@ var (
 // Mutants of the reads from RAM, and of those that members other than the tail serve.
 var _ = registerMutants([]mutant{
 	{"R7", "A read joins a confirmation that has started", readBatchTest, []edit{
-		{"server/tail/cached.go", " || !b.latest.isFilling && b.latest.confirmationCount != count", ""},
-	}},
-	{"R7", "A read joins a full batch whose confirmation has started", testID{"internal/server/tail", "TestBatchOfManyConnectionsWaitsUntilFullOrLate"}, []edit{
-		{"server/tail/cached.go", "batch.confirmationCount = false,", "batch.confirmationCount = true,"},
+		{"server/tail/cached.go", " || b.latest.confirmationCount != count", ""},
 	}},
 	{"R7", "A batch of reads ignores a failed confirmation", readBatchTest, []edit{
 		{"server/tail/cached.go", "if confirmationErr != nil {", "if false {"},

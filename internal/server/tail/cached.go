@@ -3,12 +3,10 @@ package tail
 // Requests wait for a confirmation in batches, and a small read whose bytes are in RAM gets no task of its own. See journal/small-reads.md.
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -32,46 +30,27 @@ type pendingRead struct {
 // readBatch holds the reads that wait for one confirmation.
 type readBatch struct {
 	view *epoch.View
-	// filled is nil unless the batch's confirmation is requested only after waitUntilFilled.
-	filled platform.Signal
-	// While isFilling, or while Epochs.CountConfirmations is confirmationCount, the batch's confirmation has not started, so a read may join.
-	isFilling         bool
+	// While Epochs.CountConfirmations is confirmationCount, the batch's confirmation has not started, so a read may join.
 	confirmationCount uint64
 	reads             []pendingRead
 }
 
-// readBatcher has the latest batch. Its mutex guards the fields of all batches, except view and filled.
+// readBatcher has the latest batch. Its mutex guards the reads of all batches.
 type readBatcher struct {
 	mutex  sync.Mutex
 	latest *readBatch
-	sizer  batchSizer
 }
 
 // addRead returns the batch that read has begun, or nil if it has joined one.
-func (b *readBatcher) addRead(runtime platform.Runtime, epochs Epochs, read pendingRead) (begun *readBatch) {
-	now := runtime.Now()
+func (b *readBatcher) addRead(epochs Epochs, read pendingRead) (begun *readBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	fullCount := b.sizer.recordRead(read.request.ConnectionID(), now)
-	if count := epochs.CountConfirmations(); b.latest == nil || b.latest.view != read.view || !b.latest.isFilling && b.latest.confirmationCount != count {
-		begun = &readBatch{view: read.view, isFilling: fullCount > 0, confirmationCount: count, reads: make([]pendingRead, 0, 2*fullCount)}
-		if begun.isFilling {
-			begun.filled = runtime.NewSignal()
-		}
+	if count := epochs.CountConfirmations(); b.latest == nil || b.latest.view != read.view || b.latest.confirmationCount != count {
+		begun = &readBatch{view: read.view, confirmationCount: count}
 		b.latest = begun
 	}
 	b.latest.reads = append(b.latest.reads, read)
-	if b.latest.isFilling && len(b.latest.reads) >= fullCount {
-		b.latest.filled.Notify()
-	}
 	return begun
-}
-
-func (b *readBatcher) waitUntilFilled(epochs Epochs, batch *readBatch) {
-	batch.filled.Wait(context.Background(), maxFillDelay)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	batch.isFilling, batch.confirmationCount = false, epochs.CountConfirmations()
 }
 
 func (b *readBatcher) takeReads(batch *readBatch) []pendingRead {

@@ -64,20 +64,9 @@ func (t *Tail) confirmView(read pendingRead, view *epoch.View) {
 		return
 	}
 	read.view = view
-	switch batch := t.batcher.addRead(t.Runtime, t.Epochs, read); {
-	case batch == nil:
-	case batch.filled == nil:
-		t.confirmBatch(view, batch)
-	default:
-		t.Runtime.Go(func() {
-			t.batcher.waitUntilFilled(t.Epochs, batch)
-			t.confirmBatch(view, batch)
-		})
+	if batch := t.batcher.addRead(t.Epochs, read); batch != nil {
+		t.Epochs.StartConfirmation(view, func(err error) { t.finishBatch(batch, err) })
 	}
-}
-
-func (t *Tail) confirmBatch(view *epoch.View, batch *readBatch) {
-	t.Epochs.StartConfirmation(view, func(err error) { t.finishBatch(batch, err) })
 }
 
 func (t *Tail) checkRole(view *epoch.View) error {

@@ -186,6 +186,3 @@ func (r *Request) Detach() *Conn {
 	r.conn.isDetached = true
 	return r.conn.Conn
 }
-
-// ConnectionID identifies the request's connection. It is zero for a request of this process.
-func (r *Request) ConnectionID() admission.ClientID { return r.conn.id }
