@@ -58,3 +58,36 @@ The archiver adds bursts. All three members pack the same window at once, as fas
 | Tasks that keep their stacks | Not built. Stack growth was 5 to 7% of the tail, but only while confirmations were small |
 
 The switches are in 22aa1ab3.
+
+### Larger confirmations
+
+With 32 or more connections in the last 4 ms, a batch waited up to 1 ms for one read per four of them (3a0b1516). Closed loops keep about that share in a confirmation anyway.
+
+| | Without | With |
+| --- | --- | --- |
+| Shared, 20,000 reads/s: µs; p50 in ms | 84, 85; 0.3, 0.6 | 54, 55; 1.4, 1.4 |
+| Quiet, `blobs-beside-ingest`: µs per operation | 123, 121, 130 | 124, 125, 128 |
+| Its appends' p99, ms | 9,716 (steal), 282, 888 | 4,147 (steal), 493, 535 |
+| Its reads' p99, ms | 1,709 (steal), 588, 2,259 | 1,351 (steal), 495, 541 |
+| Quiet, `reads-tls`, thousands/s | 99 (steal), 177 | 107 (steal), 168 |
+| Quiet, `reads-pipelined-tls` | 353 | 357 |
+
+It was rejected. It saves a third of the CPU while processors are idle, and nothing measurable once they are scarce, since slow confirmations are large by themselves.
+On another such VM, e3db9d4e had 164,000 and 172,000 in `reads-tls`, and 272,000 pipelined. Most of the latter's rise is probably from flushers that yield, since the pacer's fix alone gave 266,000.
+Closed-loop ranges of 1 MiB had 2,170 and 2,240 MB/s before, and 2,360 and 2,440 after, shared. `ranges-beside-ingest` itself was not run.
+
+## What stands in the way
+
+**Both targets are missed.** The best run had a p99 of 282 ms for appends and 588 ms for reads. Its p99 by second, in ms, quiet:
+
+| Second | 1 to 2 | 3 to 6 | 7 to 14 | 15 to 16 | 17 to 20 |
+| --- | --- | --- | --- | --- | --- |
+| Appends | 212 to 319 | 15 to 28 | 24 to 65 | 158 | 36 to 81 |
+| Reads | 801 to 1,023 | 31 to 60 | 50 to 95 | 228 to 233 | 61 to 87 |
+
+- **The processors.** 27 to 29 of 32 are busy, 12 of them in the generators. A disturbance therefore takes seconds to drain, and with 1.4 to 2 processors of steal it never does.
+- **The start.** Every run has a backlog in its first 2 to 10 s, which alone decides the p99. The reads alone show it too (p99 183 to 437 ms in 6 s), and the appends alone do not.
+  It remains without archive disks, and without reads at other members. Its cause is **not proven**. The readers start at their full rate, on cold caches of runs and with few processors and buffers.
+- **Probably the archiver.** A second backlog begins at about 15 s in the runs with archive disks. One run without them had 16 to 76 ms for appends and 51 to 88 ms for reads throughout its second half.
+
+So the steady state without the archiver is near both targets. The tail alone cannot carry this load on that machine: without reads at other members it answered 57,000 a second.

@@ -24,7 +24,7 @@ of one request per packet there: a `sendmsg` on loopback includes the receiver's
 - **A few tasks per confirmation** answered those reads in turn. They are the default, since the [event loops](event-loops.md) are off.
 - **A later spill.** Clients left a tail that needed over 0.5 ms, which it always does under load. Each member that serves reads runs its own confirmations, for few reads. The threshold is now 5 ms.
   This was not measured on separate machines, where a spill adds processors.
-- **One batch per event loop and confirmation.** Posting each read by itself woke a loop for each, from the one task that confirms.
+- **One batch per event loop and confirmation.** Posting each read by itself woke a loop for each, from the one task that confirms. These batches were [removed later](read-pacing.md).
 
 Three alternating runs each, in thousands of reads/s and µs of the servers' CPU:
 
