@@ -72,7 +72,7 @@ type exchange struct {
 
 	// call is an attempt, or while epoch is zero a request for the first projection.
 	call pooledCall
-	// late is set once call has been in flight for probeDelay, or follows a late one.
+	// late is set once call has been in flight for probeDelay.
 	late *lateAttempt
 	// callCount counts both kinds of calls, including those that breaker refused.
 	callCount int
@@ -285,13 +285,8 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	e.callCount++
 	if projection == nil {
 		e.requestProjection()
-		return now.Add(e.probeDelay)
-	}
-	e.startAttempt(projection)
-	// A write that has queued behind late ones will be late too, and its timer would only wake it once more.
-	if r := e.operation.client.router; !e.queueTime.IsZero() && r.hasLateAttempt(e) {
-		e.late = r.addLateAttempt(e, now)
-		return now
+	} else {
+		e.startAttempt(projection)
 	}
 	return now.Add(e.probeDelay)
 }

@@ -57,32 +57,20 @@ func getAttempt(element *list.Element) *lateAttempt {
 	return attempt
 }
 
-// hasLateAttempt reports whether the monitor of e watches an attempt like the one that e has in flight.
-func (r *router) hasLateAttempt(e *exchange) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return e.chain.load.monitors[e.role].findGroup(e) >= 0
-}
-
-func (e *exchange) getAttemptKey() attemptKey { return attemptKey{e.call.conn, e.window, e.pollDelay} }
-
-func (m *monitor) findGroup(e *exchange) (index int) {
-	return slices.IndexFunc(m.groups, func(group *attemptGroup) bool { return group.attemptKey == e.getAttemptKey() })
-}
-
 // addLateAttempt hands the attempt in flight of e to its monitor. The caller must end with removeLateAttempt.
 func (r *router) addLateAttempt(e *exchange, now time.Time) *lateAttempt {
 	attempt := &lateAttempt{call: e.call, sizeBytes: e.sizeBytes, probeDelay: e.probeDelay}
 	if e.role == roleTail {
 		attempt.reader = e.operation.signal
 	}
+	key := attemptKey{e.call.conn, e.window, e.pollDelay}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	m := &e.chain.load.monitors[e.role]
-	index := m.findGroup(e)
+	index := slices.IndexFunc(m.groups, func(group *attemptGroup) bool { return group.attemptKey == key })
 	if index < 0 {
 		index = len(m.groups)
-		m.groups = append(m.groups, &attemptGroup{attemptKey: e.getAttemptKey()})
+		m.groups = append(m.groups, &attemptGroup{attemptKey: key})
 		r.wakeMonitor(e.chain, e.role)
 	} else {
 		r.wakeMonitorIfOutdated(e.chain, e.role, attempt, now)
