@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -112,8 +113,8 @@ func (c *Client) Write(ctx context.Context, file string, offset int64, data []by
 	return c.writeBytes(ctx, write, data, appendOptions{})
 }
 
-// writeBytes borrows data. Each attempt sends a copy, because an abandoned one may be sent after the call returns.
-// That copy returns to its pool while it is still cached, and a queued write has none.
+// writeBytes sends a copy of data, because an abandoned attempt may be sent after the call returns. Each attempt
+// of a small write makes its own, which returns to its pool while it is still cached, so a queued one has none.
 func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byte, settings appendOptions) (Receipt, error) {
 	if len(data) > MaxBlobBytes {
 		return Receipt{}, protocol.Errorf(ErrTooLarge, "length is %d bytes, the limit is %d", len(data), MaxBlobBytes)
@@ -125,7 +126,13 @@ func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byt
 		}
 		defer c.pending.release(len(data))
 	}
-	return c.writeRecord(ctx, write, buffer.Borrow(data), settings)
+	payload := buffer.Borrow(data)
+	// A large copy would leave the window unused while it is made.
+	if len(data) >= placement.LargeBlobBytes {
+		payload = buffer.Copy(data)
+		defer payload.Release()
+	}
+	return c.writeRecord(ctx, write, payload, settings)
 }
 
 // writeRecord completes record from payload, which may be nil, and stores it. It assigns
