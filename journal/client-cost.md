@@ -75,11 +75,18 @@ The cost: if that chain has a queue of its own, a burst of its receipts admits o
 ## What failed
 
 - **A wrong guess: the first append of a queue sees the backlog.** It arrives alone, found none, and slept for 0.5 s. It is now woken when the queue reaches `minBacklogBytes`.
-- **The late copy for large blobs** cost appends of 8 MiB up to 19% of their rate, and a quarter more CPU time in user space. The data was cold by then, and the window was unused during the copy. From 256 KiB on, the copy is made at once again. @BIG@
+- **The late copy for large blobs.** With 16 clients and 8 MiB, it had 1, 12 and 19% less throughput in three alternating runs, and 14 to 34% more CPU time in user space. The likely causes are cold data, and a window that is unused during the copy.
+  From 256 KiB on, the copy is made at once again. The machine was then too noisy to compare rates. With 4 clients per build at the same time, user time was 3 to 7% above the old code's with the late copy, and −2 to 8% without.
+  All other figures here are from before that change.
 - **Handing a queued write to the monitor when it is sent** saves its timer's wake-up: "Try watching a queued write from its start if an earlier one is late".
   The drain cost 4% more and 6% less in two runs, and 2 to 4% less in three later ones. That does not justify hedging an attempt that is not late.
 - **Huge pages for the whole heap** saved 6% in each of three runs. The runtime has no setting for them, and the trial polled `/proc/self/maps` for its regions. It was not committed. A host with `transparent_hugepage=always` should get the same.
 - **One pool of timers for the process** was not tried: a timer cannot leave a `synctest` bubble. Each signal keeps its own.
+
+## A marginal test
+
+`TestBacklogOfAPauseDrainsEvenly` runs 5 seeds against a limit of 8 s. Of 60 seeds, 5 exceeded it before these changes (median 7.0 s), 3 after them (6.6 s), and 2 with the later rules for a backlog's dials (6.8 s).
+So any change of the client's timing can make it fail. The slowest appends of those two seeds belonged to one client each, which had a connection to every chain. That was not traced further.
 
 ## What stands in the way
 
