@@ -25,6 +25,15 @@ const (
 // The backoff of probes starts at minBusyDelay, and is still short when a head reports a stall, so that it delays no move.
 const minBusyDelay = 150 * time.Millisecond
 
+// A head that is short of processors may keep committing, and never be silent for long. A client with a stream takes it for
+// slow during slowLifetime after an answer that followed minSlowSilence, or that took minSlowAnswerDelay and reports late timers.
+// See journal/follower-lag.md.
+const (
+	minSlowAnswerDelay = 100 * time.Millisecond
+	minSlowSilence     = 200 * time.Millisecond
+	slowLifetime       = 2 * time.Second
+)
+
 // selectMaxProbeDelay leaves room for several probes within timeout, since their answers count as progress.
 func selectMaxProbeDelay(timeout time.Duration) time.Duration {
 	return min(max(timeout/4, time.Second), placement.MaxProbeDelay)
@@ -62,6 +71,8 @@ type probeState struct {
 	load *protocol.Load
 	// stallTime is when the head began to report a stall, or zero. A receipt resets it.
 	stallTime, receiptTime time.Time
+	// slowStart and slowTime are those of the first and the last of the recent answers of a slow head.
+	slowStart, slowTime time.Time
 	// watchers are notified when pending ends.
 	watchers signalSet
 }
@@ -73,11 +84,26 @@ type suspicion struct {
 	since time.Time
 	// isSilent is false if the server answers and reports a stall.
 	isSilent bool
+	// isSlow is true if it reports none, and is only slow.
+	isSlow bool
 	// refusal is causeStall unless the chain has refused an attempt.
 	refusal avoidanceCause
 }
 
 func (s suspicion) isZero() bool { return s.since.IsZero() }
+
+func (s *probeState) isSlow(now time.Time) bool { return now.Sub(s.slowTime).Abs() < slowLifetime }
+
+// recordSlowness follows an answer before which the connection was quiet for quietTime.
+func (s *probeState) recordSlowness(quietTime time.Duration, now time.Time) {
+	if quietTime < minSlowSilence && (!s.load.IsStarved || now.Sub(s.sendTime) < minSlowAnswerDelay) {
+		return
+	}
+	if !s.isSlow(now) {
+		s.slowStart = s.sendTime
+	}
+	s.slowTime = now
+}
 
 // computeBackoff returns the time without a probe that the last answer calls for. The probes
 // of thousands of clients would otherwise take the CPU that a busy head needs for their writes.
@@ -203,6 +229,9 @@ func (r *router) collectProbe(chain *chainView, serverRole role) {
 	if err == nil {
 		r.timers[serverRole].ObserveSilence(now.Sub(quietStart))
 	}
+	if r.timers[serverRole].HasStream && state.load != nil {
+		state.recordSlowness(now.Sub(quietStart), now)
+	}
 	// A chain that lacks members is not restarting, so its handshake delays no epoch.
 	isReadOnly := err == nil && chain.projection.Load() != nil && !hasWritableEpoch(chain)
 	if state.isDialCharged && (isReadOnly || isRefusedDial(err)) {
@@ -230,7 +259,7 @@ func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 	case state.hasFailed:
 	case state.load != nil && state.load.IsFull:
 		r.startAvoidance(chain, causeFull, now)
-	case state.acceptsWrites() && (a.needsProbe || a.cause == causeSkipped):
+	case state.acceptsWrites() && !state.isSlow(now) && (a.needsProbe || a.cause == causeSkipped):
 		*a = avoidance{}
 	}
 }
@@ -252,6 +281,9 @@ func (r *router) assessProbes(state *probeState, serverRole role, allowance time
 	}
 	if now.Sub(state.answerTime) < 2*r.maxProbeDelay {
 		found.since = state.stallTime
+	}
+	if found.isZero() && state.isSlow(now) {
+		found = suspicion{since: state.slowStart, isSlow: true}
 	}
 	return found, recheckTime
 }

@@ -42,7 +42,7 @@ const (
 )
 
 // avoidanceRules says how long appends avoid a chain at least, and whether they return only
-// after a probe has shown that it recovered. A new epoch or a receipt ends any avoidance.
+// after a probe has shown that it recovered. A new epoch ends any avoidance, and so does a receipt unless the head is slow.
 var avoidanceRules = [...]struct {
 	duration   time.Duration
 	needsProbe bool
@@ -263,7 +263,9 @@ func (r *router) recordReceipt(chain *chainView, class waiterClass, sizeBytes in
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.search.receiptChain, r.search.receiptTime = chain, now
 	r.standbyDials.RecordReceipt(sizeBytes + writeOverheadBytes)
-	chain.load.avoidance = avoidance{}
+	if !chain.load.probes[roleHead].isSlow(now) {
+		chain.load.avoidance = avoidance{}
+	}
 	chain.load.probes[roleHead].stallTime = time.Time{}
 	chain.load.probes[roleHead].receiptTime = now
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)

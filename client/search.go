@@ -184,6 +184,8 @@ func (r *router) findMoveTime(chain *chainView, suspected suspicion, now time.Ti
 	switch state := &chain.load.probes[roleHead]; {
 	case !now.Before(r.findExpiryTime(chain, suspected, now)) || !state.acceptsWrites() || !hasWritableEpoch(chain):
 		return noWakeTime
+	case suspected.isSlow && state.isSlow(now):
+		return noWakeTime
 	case suspected.refusal != causeStall:
 		return now
 	default:

@@ -45,7 +45,14 @@ func (s *LargeReaderSelector) Select(class ReadClass, preferredRank, memberCount
 
 // SelectHedgeDelay returns how long a read waits without any data from another member before it also asks the one at rank.
 func (s *LargeReaderSelector) SelectHedgeDelay(class ReadClass, rank int) time.Duration {
-	return max(selectMinHedgeDelay(class), hedgeMultiple*s.latencies[rank])
+	latency := s.latencies[rank]
+	for _, other := range s.latencies {
+		// The members have a follower's bytes in memory, so a higher latency than another's is probably outdated.
+		if class == LiveRead && other > 0 {
+			latency = min(latency, other)
+		}
+	}
+	return max(selectMinHedgeDelay(class), hedgeMultiple*latency)
 }
 
 func selectMinHedgeDelay(class ReadClass) time.Duration {

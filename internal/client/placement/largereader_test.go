@@ -52,3 +52,14 @@ func TestTailIsOvertakenOnlyByAFarFasterConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestHedgeDelayOfALiveReadFollowsTheFastestMember(t *testing.T) {
+	var s LargeReaderSelector
+	s.ObserveResponse(1, 1<<20, time.Second, time.Unix(1e9, 0))
+	s.ObserveResponse(2, 1<<20, 50*time.Millisecond, time.Unix(1e9, 0))
+	for class, expected := range map[ReadClass]time.Duration{LargeRead: 3 * time.Second, LiveRead: 150 * time.Millisecond} {
+		if actual := s.SelectHedgeDelay(class, 1); actual != expected {
+			t.Errorf("class %d: hedge delay = %v, expected %v", class, actual, expected)
+		}
+	}
+}
