@@ -164,7 +164,11 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 		c.call.Cancel()
 		timer, start := f.router.getTimer(roleHead), laterTime(suspected.since, c.call.sendTime)
 		delay := timer.SelectHedgeDelay(start.Sub(c.call.sendTime))
-		hedgeTime := start.Add(f.scaleHedgeDelay(delay + estimateResendTime(c.sizeBytes, c.progress.transferTime)))
+		transferTime := c.progress.transferTime
+		if suspected.isSlow {
+			transferTime = 0 // It shows the rate of that head, not of the client's link.
+		}
+		hedgeTime := start.Add(f.scaleHedgeDelay(delay + estimateResendTime(c.sizeBytes, transferTime)))
 		if !suspected.isSilent && now.Before(hedgeTime) {
 			return hedgeTime
 		}

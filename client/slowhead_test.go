@@ -23,12 +23,11 @@ func (m *mockCluster) slowDownHead(chain int) {
 
 // openWarmStream returns a stream whose client has seen pauses, which have raised its silence timeout.
 func (m *mockCluster) openWarmStream(c *Client) (stream *Stream, chain int) {
+	stream = m.openStream(c, StreamConfig{}).Stream
 	chain = m.warmUp(c)
 	for range 10 {
 		c.router.timers[roleHead].ObserveSilence(500 * time.Millisecond)
 	}
-	stream, err := c.OpenStream(m.t.Context(), "camera", StreamConfig{})
-	m.requireSuccess(err)
 	return stream, chain
 }
 

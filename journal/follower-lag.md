@@ -26,9 +26,49 @@ A second attempt after a fixed time, without probes, would be one rule instead o
 | Only the first two and the last two rows, with delayed tasks as well | 250 | 3 | 0.44 s | 1.02 s | 1.14 s |
 | With the other rows, except the 100 ms for a stall, in the same profile | 300 | 0 | 0.45 s | 0.90 s | 0.98 s |
 | All but the fourth row | 1,000 | 0 | 0.23 s | 0.59 s | 0.89 s |
+| All rows, other seeds | 1,000 | 0 | 0.22 s | 0.57 s | 0.63 s |
 
-I had dropped the fourth row as useless, until the slowest of those 1,000 seeds turned out to need it. One seed in 54 has the slowest profile.
+I had dropped the fourth row as useless, until the slowest of the first 1,000 seeds turned out to need it. These runs left out the checks of the disks and of the recovery. One seed in 54 has the slowest profile.
 What remains there is the frame's own round trips, and up to 0.5 s for the first epoch of a new cluster.
+
+## A follower behind a slow server
+
+The server runs for 10 of every 280 ms, under 150 frames of 8 MiB per second. The longest lag was 4.4 s, although no frame took over 0.5 s to store.
+
+A large read left a member only after 500 ms without data, and avoided one only above that latency. Such a server stays below both. A follower has 64 MiB in flight, so
+one such member limits it to about 230 MB/s. A backlog is also striped over the members, and only a read at the tail could be overtaken, so a slow head was the worst case.
+I found that in the code, and confirmed it in a scripted chain: a backlog of 16 MiB took 2.2 s behind a slow head and 1.8 s behind a slow middle, and now takes under 0.35 s.
+
+| Change | Reason |
+| --- | --- |
+| A current follower's reads use 100 ms instead of 500 ms | Their bytes are in memory. Other reads keep 500 ms, which busy hard disks need |
+| A read at any member can be overtaken | The rule was only for the tail |
+| Its delay follows the fastest member | With the first two changes, one read still stayed at a slow tail for 0.98 s without a hedge. An outdated latency of the middle is the probable cause |
+
+With 5 MB/s on two cores of a shared machine, the command line, Python and HTTP had the same lag within 10 ms, and skipped nothing. These are the longest of head, middle and tail, in one run each:
+
+| Fault of 6 s | 0e7f4830 | c021e5b8 |
+| --- | --- | --- |
+| Slow | 0.35 s | 0.53 s |
+| Paused | 0.16 s | 0.16 s |
+| Killed | 0.02 s | 0.02 s |
+| Cut off | 0.13 s | 0.12 s |
+
+## A stream behind a slow head
+
+The first run at full load showed another bug: the *writer* now waited 4.0 to 4.3 s behind a slow head, against 0.31 to 0.47 s with 0e7f4830. The follower added only 20 ms to that.
+[The client's budget](client-budget.md) had deleted the late moves. A few pauses raise the silence timeout to 250 ms, so such a head is then neither silent nor stalled, and each of its receipts ended the avoidance.
+
+A client with a stream now takes a head for slow during 2 s after a probe that met 200 ms of silence, or that took 100 ms and reports late timers. That is a suspicion like a stall, but receipts do not end it,
+and no part moves to another slow head. It adds about 30 lines to the one search, where the late moves were a second one. Plain appends outside a stream do not get it: in an overload, every head looks like that.
+
+| Longest frame at 60 frames of 1 MiB per second, on two shared cores | s |
+| --- | --- |
+| 0e7f4830 | 0.41 |
+| e3db9d4e; with the changes above | 4.8; 4.6 |
+| Only late timers count, which a head reports up to 0.5 s after they start | 0.52, 1.03, 0.56 |
+| Silence counts too | 0.33 to 0.37 in four runs; 0.7 to 2.6 in four others. The host withheld over a third of the cores in the one of those where I looked |
+| A trickle of progress no longer delays the hedge | 0.59; 1.5 to 2.8 in three runs in which the host withheld about half |
 
 ## A follower that reaches only the head
 
