@@ -67,8 +67,8 @@ and no part moves to another slow head. It adds about 30 lines to the one search
 | 0e7f4830 | 0.41 |
 | e3db9d4e; with the changes above | 4.8; 4.6 |
 | Only late timers count, which a head reports up to 0.5 s after they start | 0.52, 1.03, 0.56 |
-| Silence counts too | 0.33 to 0.37 in four runs; 0.7 to 2.6 in four others. The host withheld over a third of the cores in the one of those where I looked |
-| A trickle of progress no longer delays the hedge | 0.59; 1.5 to 2.8 in three runs in which the host withheld about half |
+| Silence counts too | 0.33 to 0.37 in four runs; 0.7 to 2.6 in four others |
+| A trickle of progress no longer delays the hedge | 0.59; 1.5 to 2.8 in three other runs. In the two of those where I recorded it, the host withheld 6 and 9 s of a core, against 2 s |
 
 ## A follower that reaches only the head
 
