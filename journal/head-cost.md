@@ -52,7 +52,21 @@ Three things moved data between cores. They were inferred from which stage and p
 - The builder kept every write of the backlog in a map of groups. Now only pipelined connections have one.
 - The shared list began at 128 KiB, so TLS buffers left their processor's cache. The other members slowed down too, and had no other change.
 
-The second version has no quiet figure yet.
+## Result
+
+Quiet, 652d7acf against itself without these changes, in three rounds of 3, 8 and 20 s. The host withheld 290 to 1,000 s of CPU time in each of the first three runs. The cases that it hit are marked \*, and compare nothing.
+One of those served only 14,700 of the 44,000 offered appends a second, and 167 appends passed their deadline.
+
+| | Without | With |
+| --- | --- | --- |
+| `4k`, thousands/s; µs | 35\*, 49\*, 153; 70 | 161, 159, 159; 67, 68, 69 |
+| `9000-tls` | 39\*, 32\*, 97; 164 | 99, 94, 99; 160, 167, 163 |
+| Its peak memory, MiB; the head's allocations, MB/s | 1,027; 231 | 932, 932, 956; 137 |
+| Its p99, ms | 158 | 172, 234, 191 |
+| `9000-half-load`, p99.9 in ms | 7,533\*, 76, 64 | 44,958\*, 62, 36 |
+| Its collections; peak memory in MiB | 12, 11; 863, 850 | 6, 6; 767, 753 |
+
+So the second version has lost the first one's cost, and gains no measurable rate. It halves the collections and saves a tenth of the memory. The p99 at saturation is higher than in the only undisturbed run without it; that was not traced.
 
 ## Where an append waits
 
@@ -87,5 +101,7 @@ Not built: a batch without the copy, since a direct write needs aligned bytes, a
 
 - **`9000-tls`** is bound by CPU, not by a serial stage. None is over 63% busy, relieving the builder gained nothing, and 26 processors are busy, which is [all that this machine gives](parallel-batches.md#roofline-and-what-stands-in-the-way).
   From decoding to the receipt's system call, the head's own code is about 15% of its profile, a quarter of that the copy. The rest is sockets, TLS, the log and the runtime. So 140 µs cannot come from here.
+- **`9000-half-load`** met 50 ms in one of two undisturbed runs. Of their 3,873 appends over 40 ms, all but 2 were in the first 0.2 s, when the load starts from nothing, with a large blob and a collection in the middle member,
+  whose timers were 22 to 36 ms late. Why that member stalls was not traced.
 - **`4k` at twice NATS** needs 2.1 ms instead of 3.1. The head's three stages are 0.75 ms together, so even their removal would not suffice. At 68 µs for the servers and 49 for the generator, 240,000/s would also need 28 processors.
 - **`mixed` at twice NATS** needs 4.1 ms instead of 4.8. The hops and the write, which pass each byte in sequence, are 2.3 of those.
