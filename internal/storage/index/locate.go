@@ -72,13 +72,9 @@ func (c *ChunkRunCache) Find(name string, bounds rangeset.Range) (run Run, isFou
 }
 
 // Add replaces the runs that overlap run. encoded holds its verified bytes, and is nil for a run of a pack.
-// It does nothing while another task uses the cache. Waiting writers would alternate with the readers, each turn
-// would take a round of the scheduler, and meanwhile further reads of their runs would miss. See journal/read-cost.md.
 func (c *ChunkRunCache) Add(name string, run Run, encoded []byte) {
 	run.data = encoded
-	if !c.mutex.TryLock() {
-		return
-	}
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	runs := c.current[name]
 	start := searchEndAfter(runs, run.Range.Start)

@@ -36,15 +36,3 @@ func TestChunkRunCacheReplacesOverlappingRuns(t *testing.T) {
 		}
 	}
 }
-
-func TestChunkRunCacheAddsNothingDuringAFind(t *testing.T) {
-	cache, run := NewChunkRunCache(1<<20), Run{Range: rangeset.Range{End: 1}}
-	cache.mutex.RLock()
-	cache.Add("file", run, nil)
-	cache.mutex.RUnlock()
-	_, isFoundFirst := cache.Find("file", run.Range)
-	cache.Add("file", run, nil)
-	if _, isFound := cache.Find("file", run.Range); isFoundFirst || !isFound {
-		t.Errorf("found = %t after an Add during a Find and %t after the next, expected false and true", isFoundFirst, isFound)
-	}
-}
