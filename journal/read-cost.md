@@ -88,6 +88,8 @@ Closed-loop ranges of 1 MiB had 2,170 and 2,240 MB/s before, and 2,360 and 2,440
 - **The processors.** 27 to 29 of 32 are busy, 12 of them in the generators. A disturbance therefore takes seconds to drain, and with 1.4 to 2 processors of steal it never does.
 - **The start.** Every run has a backlog in its first 2 to 10 s, which alone decides the p99. The reads alone show it too (p99 183 to 437 ms in 6 s), and the appends alone do not.
   It remains without archive disks, and without reads at other members. Its cause is **not proven**. The readers start at their full rate, on cold caches of runs and with few processors and buffers.
+  One lead: in a shared trace of such a start, 1,405 reads waited for the write lock of `ChunkRunCache`, typically 9 ms and up to 50. Writers alternate with readers there, and meanwhile more reads miss.
+  The commit "Try a cache of runs whose writers never wait" removes that wait. Its first second had a p99 of 154 to 1,184 ms against 84 to 1,261, in five shared runs each. That shows nothing, so it was reverted. It needs a quiet machine.
 - **Probably the archiver.** A second backlog begins at about 15 s in the runs with archive disks. One run without them had 16 to 76 ms for appends and 51 to 88 ms for reads throughout its second half.
 
 So the steady state without the archiver is near both targets. The tail alone cannot carry this load on that machine: without reads at other members it answered 57,000 a second.
