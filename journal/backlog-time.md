@@ -8,6 +8,7 @@ One machine cannot answer these, because its clients and servers share their cor
 2. Which appends of the mixed peak exceed 150 ms, and why?
 3. What does each change to the client's recovery gain? A quarter or half of the size, with the same ratios, suffices.
 4. What do all changes together gain at full size, beside v0.6 on the same machines? Does P5 hold with mixed sizes, with keys, and after a power loss?
+5. Do `duplicates backlog` and `pause-flapping` keep their results on 8 idle cores? Three single machines suffice.
 
 ## Method
 
@@ -82,6 +83,8 @@ These are single runs with 1,000 clients per chain. The rows of one group ran on
 - **An acknowledgment shows that the old chain will do.** The kernel of a head with 67% steal time acknowledges too. Its clients dropped their alternative, replaced their connection after 3 s, and ended 4 s after the rest.
 - **Omitting the handshake is always right.** With 100 clients, each dialed that chain again for its backlog: 9.2 dials and 2.7 connections, against 8.1 and 2.3.
 - **The mixed load suffers from needless moves.** At 32,000 appends/s on 5 chains, the p99 was 639 and 864 ms. It was 1,615 without moves for congestion, 399 with a search that dials 150 ms later, and 875 with both. The moves stay, and one run does not justify a later search.
+- **Reno on long lanes, and 8 s between a client's moves.** On 5 chains, a mixed closed loop took 411, 555 and 409 MB/s with BBR, and 537, 381 and 467 with Reno. A head's host took up to 61%, so that shows nothing.
+  The longer interval cut a head's new connections from 80 to 92 a second to 27 to 37, but those machines could not take the offered load with either. Neither was adopted.
 
 ### Costs
 
