@@ -70,6 +70,20 @@ and no part moves to another slow head. It adds about 30 lines to the one search
 | Silence counts too | 0.33 to 0.37 in four runs; 0.7 to 2.6 in four others |
 | A trickle of progress no longer delays the hedge | 0.59; 1.5 to 2.8 in three other runs. In the two of those where I recorded it, the host withheld 6 and 9 s of a core, against 2 s |
 
+## At full load
+
+A quiet 32-core machine ran `streams.sh` alternately with 0e7f4830 and a72604e5. The latter has the first two changes to the reads, but **not** the third, nor the rule for a slow head. The final code was not measured at this load here.
+A lag includes the frame's own latency. No run had an error or a mismatch.
+
+| Longest frame / lag, s | 0e7f4830 | a72604e5 |
+| --- | --- | --- |
+| Head slow | 0.31 / **1.21**; 0.47 / 0.93; 0.44 / 0.48 | **4.32 / 4.34**; **4.31 / 4.34**; **4.02 / 4.04** |
+| Middle slow | 0.44 / 0.50 | 0.84 / 0.86 |
+| Tail slow | 0.44 / 0.51; 0.44 / **1.63** | 0.58 / 0.75; 0.87 / **2.05** |
+| Head paused | 0.45 / 0.85 | 0.32 / 0.68 |
+
+In one run each, a spool took 1,095 and 1,066 MB/s, and `8m` 2,421 and 2,067 MB/s. The processors waited 0.3 and 8.8 s for their host's during the last two, so that difference is unexplained.
+
 ## A follower that reaches only the head
 
 [follower-1](bugs/suspect-follower-ignores-reachable-head.md). A held request is silent whether or not its member is reachable.
