@@ -11,10 +11,18 @@ With links of 250 MB/s, one chain took 213 MB/s of mixed appends, and NATS 240. 
 
 The target of 240 MB/s is **missed**. These are alternating runs against the parent of these changes.
 
-| Mixed sizes on links of 250 MB/s | Before | After |
+| Case | Before | After |
 | --- | --- | --- |
-| Shared, MB/s | 213, 212, 212 | 230, 230, 228 |
-| Its p99, ms | 61, 67, 52 | 49, 52, 58 |
+| Mixed sizes on links of 250 MB/s, quiet, MB/s | 201, 210, 191 | 223, 216, 211 |
+| Its p99, ms | 62, 58, 75 | 50, 51, 53 |
+| The same, shared, with `bench --bare`, MB/s | 213, 212, 212 | 230, 230, 228 |
+| Quiet, loopback, 8 MiB with TLS: MB/s; CPU per append in ms | 1,885, 1,947, 1,508; 81, 80, 73 | 1,941, 1,866, 1,729; 72, 73, 72 |
+| Mixed with TLS: thousands/s; µs | 91, 91, 62; 166, 168, 178 | 95, 81, 82; 157, 165, 168 |
+| 4 KiB on disk, thousands/s | 91, 86, 73 | 95, 87, 77 |
+| One client on disk, p50 in ms | 1.31, 1.33, 1.60 | 1.20, 1.38, 1.50 |
+
+The quiet runs took 2 to 5 s. The host withheld 10 to 36 s of CPU time in the third round, and in the second round's "after", so only the first round compares directly. Device bytes did not change.
+Why the quiet machine stays below the shared one is not known. Its rates are those of the model below with a long queue for receipts.
 
 In an earlier quiet series NATS had 240 MB/s, 232 with an MTU of 1,500, and 219 at 4 KiB, where the chain had 217 with BBR and 222 with Reno. Those are single runs.
 
