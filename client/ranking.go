@@ -55,7 +55,7 @@ func (o *operation) callChainWithSpace(m *cluster.Map, name string, r request) (
 		if errors.Is(err, errRerouted) {
 			// The next ranking can repeat a chain that has stored an attempt.
 			if isWrite {
-				write.wasAmbiguous = isAmbiguous
+				write.wasAmbiguous = write.wasAmbiguous || isAmbiguous
 			}
 			m = o.client.topology.clusterMap.Load()
 			if remaining := o.rankRemaining(m); len(remaining) > 0 {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -129,6 +131,23 @@ func TestReroutedAppendRemainsARetry(t *testing.T) {
 		m.appendText(c, "camera", "frame")
 		if index := slices.IndexFunc(m.chains[0].writes[2:], func(write protocol.WriteRequest) bool { return !write.IsRetry }); index >= 0 {
 			t.Errorf("attempt %d on chain 0 has IsRetry=false, expected true", index+2)
+		}
+	})
+}
+
+func TestReroutedPartOfAnEarlierProcessRemainsARetry(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "frame")
+		m.addChain()
+		chainFaults["dead head"](m, 0)
+		platform.Sleep(m.process, time.Second) // The client notices the closed connection, and so sends no attempt there.
+		part := m.chains[0].writes[0].Record
+		payload := buffer.Copy([]byte("frame"))
+		defer payload.Release()
+		sender := &partSender{client: c, clusterID: m.clusterMap.ClusterID}
+		_, err := sender.sendPart(t.Context(), part, payload, true)
+		if writes := m.chains[1].writes; err != nil || len(writes) != 1 || !writes[0].IsRetry {
+			t.Errorf("error=%v writes=%+v, expected one write with IsRetry=true on the added chain", err, writes)
 		}
 	})
 }
