@@ -335,3 +335,8 @@ The event loops no longer have batches of their own ([read-pacing.md](read-pacin
 
 `Batcher.WaitForSubmitted` is [gone](head-cost.md#changes), with its two tests, their mutants, and the check of `holdsThrough`. The head registers a first attempt before the batcher has it, so the inbox and the backlog
 are no cases of their own. `TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther` and three cases of `TestHandleDecidesEachWrite` replace them, with two new mutants. The tests of R4 are unchanged, and still kill theirs.
+
+## A new mark file after a failed sync
+
+Seed 77023 of `TestSeeds` failed with "another mark is in flight". Three syncs of the mark 4096 had failed, a later load read it from the page cache, and both disks then got a new file with that mark at once.
+The log was synced that far, and any of the failed syncs could have made the mark durable, so no state is new. The check now exempts a new file whose mark is at most one that this machine has written, instead of synced. A higher mark, and every overwrite, is checked as before.

@@ -73,8 +73,8 @@ func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
 		s.failf("R1: %s writes the mark %d to %s, but has synced only %v", m.name, f.pending, f.path, m.ledger.syncedRanges[f.log])
 	case f.pending == 0 && !isNew:
 		s.failf("R1: %s writes the mark 0 to %s, which is not new", m.name, f.path)
-	case isNew && f.pending <= m.ledger.marks[f.log]:
-		// It repeats a synced mark or has the mark 0, so it reports nothing and may overlap a mark on another disk.
+	case isNew && f.pending <= m.ledger.writtenMarks[f.log]:
+		// It repeats a mark that may be durable already, or has the mark 0, so it reports nothing and may overlap a mark on another disk.
 		f.slots = [2]uint64{f.pending, f.pending}
 		return f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
 	case m.markWrites[f.log] != "" && !f.followsHungWrite():
