@@ -86,7 +86,7 @@ var _ = registerMutants([]mutant{
 		{"client/assembly/assembler.go", "w.suspicionCount >= lossScanCount && ", ""},
 	}},
 	{"R31", "The lost end of a predecessor ends the read", assemblyScripts, []edit{
-		{"client/assembly/assembler.go", "predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)", ""},
+		{"client/assembly/assembler.go", "predecessor.receiptCount = max(predecessor.receiptCount, part.Sequence)", ""},
 	}},
 	{"R31", "A part states receipts that have not arrived", nameWriterTest("TestFramesOfAnySizeAreAcknowledgedInOrder"), []edit{
 		{"client/streamwriter/ledger.go", "= l.parts[l.receiptCount].Request.Sequence - 1", "= l.parts[l.sentCount].Request.Sequence - 1"},
