@@ -91,3 +91,69 @@ These are single runs with 1,000 clients per chain. The rows of one group ran on
 - Behind three or more hosts in a row that are unreachable, an append waits 1.5 s longer, once.
 - At a head with over 100 connections, a backlog under 2 MiB reaches a chain without a connection at least 1 s later.
 - The kernel itself ends such a connection after about 14 s without an acknowledgment. The client replaces it after 12 s anyway.
+
+## After, at 0eab7197
+
+That commit also has [the cheaper client](client-cost.md), coalesced writes, and the changes to the head and the links. The three builds alternated on one cluster, each with its own load generator, of which the newest is the cheapest.
+A closed loop took 306,000 appends/s of 4 KiB, for **a limit of 5.0 s**, and 172,000 of mixed sizes (2.3 GB/s). **These hosts were busy**: in every run some head's host took 47 to 65% of its time, and some load machine's 47 to 66%.
+No sampled receipt read back wrong.
+
+| A cut of 10 s, in the order of each build's runs | Clients | Half; 90%; last, s | Failed | New connections per client | Median steal: heads; load |
+| --- | --- | --- | --- | --- | --- |
+| 0eab7197 | 9,000 | 6.3; **7.6**; 9.4 | 0 | 3.7 | 8; 12% |
+| | | 8.0; **9.6**; 10.2 | 0 | 4.5 | 11; 24% |
+| | | 7.7; **8.3**; 8.8 | 0 | 4.7 | 22; 20% |
+| e3db9d4e | 9,000 | 6.2; 9.3; 15.3 | 0 | 3.7 | 11; 16% |
+| 0e7f4830 | 9,000 | 9.1; 25.8; 28.2 | 684 | 22 | 15; 22% |
+| 0eab7197 | 20,000 | 10.6; **11.1**; 11.3 | 0 | 3.0 | 9; 12% |
+| That cut lasted 11.2 s | | 9.4; **11.4**; 13.1 | 0 | 3.1 | 23; 11% |
+| | | 9.1; **10.1**; 11.3 | 0 | 2.7 | 15; 17% |
+| e3db9d4e; one machine had not finished after 26 s | 20,000 | 14.7; 18.7; over 22.4 | 0 | 4.4 | 13; 11% |
+| 0e7f4830† | 20,000 | 31; 53; 65 | 74,585 | 42 | 9; 10% |
+
+† These figures cover 26 of the 40 load machines. The others' files exceeded the limit of the transfer, and were lost with the cluster.
+
+**The target of 8 s was met in one run of six.** Every load machine cleared within P5's 15 s in all six, which neither older build did. With 9,000 clients, only the last machine shows a clear gain over e3db9d4e.
+
+| Median share up to the 90%, in the first runs; 9,000 and 20,000 clients | Heads | Middles | Tails | Load |
+| --- | --- | --- | --- | --- |
+| Computing: the product, user and kernel | 27; 26% | 14; 12% | 9; 9% | 29; 28% |
+| Sending: the tunnel | 32; 33% | 20; 18% | 18; 16% | 13; 16% |
+| Taken by the host (steal) | 8; 9% | 9; 20% | 9; 9% | 12; 12% |
+| Idle | 28; 31% | 54; 45% | 61; 63% | 44; 45% |
+| Thousand packets a second, in and out | 23; 27 | 6; 5 | 4; 4 | 10; 12 |
+
+**A backlog now costs less per append than a steady load.** In those runs the cluster stored up to 468,000 and 500,000 appends/s, against the closed loop's 306,000, and a head passed 1.0 to 1.5 packets per append instead of 2.7.
+With 20,000 clients, the first three seconds stored 245,000, 308,000 and 419,000 appends, and nine tenths of the backlog were gone after 6 s.
+
+**What stands in the way is the tail.** A load machine has cleared only with the last of its 500 clients, and each has clients of every chain. In that run one head, with 64% steal time, took 2,300 appends/s at 1.7 s each, against 12,000 to 18,000 of the others.
+A write in flight there cannot move, since its head answers and commits. The last machines had 42 to 66% steal time themselves in 22 of 24 cases. At half of the size, with at most 28% at any head, the same client cleared in 5.4 and 6.4 s.
+
+The search still makes most of the new connections. Its dials are accepted before they are abandoned, and a head that drains a backlog answers its first probe late enough to be suspected.
+
+### Other loads and faults
+
+| At 0eab7197† | Result | Highest steal of a head |
+| --- | --- | --- |
+| All servers lose power for 6 s; 20,000 clients | Cleared after 5.1; 6.0; 6.7 s. None failed | 52% |
+| A cut of 9.3 s; mixed sizes at half of their capacity, 9,000 clients | 13.0; 14.0; 14.3 s. None failed. The limit is 4.7 s | 44% |
+| A cut of 10 s; **keyed** appends at the peak, 9,000 clients | **38; 39; 39 s, and 10,726 failed** | 34% |
+| Mixed sizes at half of their capacity, through three pauses and a crash; 20,000 clients | p50 59 ms, p99 1.2 s, **p99.9 2.2 s**. None failed | 54% |
+| The same at the peak, which is 87% of the capacity | **No result.** The cluster stored 127,000 to 153,000 appends/s, but no load machine had finished 18 s after the end | 44% |
+| That at e3db9d4e | 111,000 to 135,000 appends/s; p50 3.1 s, p99.9 24 s. None failed | 51% |
+
+**Keyed appends break P5 here.** A key has one chain, so every client connects to all 20, each head has 9,000 connections, and no append can avoid a slow head. The first failure of 23 load machines in 25 named one chain.
+Its head was 8 to 22% idle, and had stored only 800 to 3,100 of its 7,500 appends/s before the cut, while the clients connected. For 15 s after the cut it stored at most 2,600 a second, with 20 to 44% steal time and about 8,000 further handshakes.
+The other chains stored about 10,000 a second and then waited for the generator, whose memory for outstanding appends was full. At half of the size, nine chains of ten cleared within 17 s, most within 10, and the tenth had not after 25 s.
+That head was not profiled. The leads are the handshakes, the polls that reached its middle and tail, and the payloads that a retry reads for its comparison.
+
+**The mixed peak misses its p99.9 of 150 ms by far on these machines**, and the faults are not the cause. At half of the capacity, a fifth of all appends took over 150 ms, and 7 to 30% in every second, with or without a fault.
+The heads' mean latency followed their steal time, from 23 ms at 1% to 335 ms at 54%. Half of the blobs of 2 MiB, which are 0.1% of the appends, exceed 150 ms by themselves.
+Servers with 8 cores took no more: 566 MB/s on 5 chains, with heads that were 59% idle. The 328 ms of [an earlier build](time-breakdown.md#traffic-that-it-handles-badly) are from machines without steal time and with 1.7 times this capacity, so they cannot be compared.
+Near its capacity, a head also accepts 100 to 300 connections a second from clients that move for congestion.
+
+### One machine with 8 slow cores
+
+`pause-flapping every-5s` kept its p99.9 of 28 ms on idle machines. **`duplicates backlog` collapsed with both builds**, which alternated on three machines without steal time.
+It had 56,000 to 72,000 failed appends at e3db9d4e, and 47,000 to 69,000 with these changes. The copies without a receipt rose from 1.1 to 3.3% to 2.4 to 10.8%.
+A fourth machine needed 21 s, without a failure. Its cores were saturated, 55% of that in the kernel, and it counted 264,000 dials and 68,000 connections. That was not traced.
