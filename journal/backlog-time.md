@@ -95,7 +95,7 @@ These are single runs with 1,000 clients per chain. The rows of one group ran on
 ## After, at 0eab7197
 
 That commit also has [the cheaper client](client-cost.md), coalesced writes, and the changes to the head and the links. The three builds alternated on one cluster, each with its own load generator, of which the newest is the cheapest.
-A closed loop took 306,000 appends/s of 4 KiB, for **a limit of 5.0 s**, and 172,000 of mixed sizes (2.3 GB/s). **These hosts were busy**: in every run some head's host took 47 to 65% of its time, and some load machine's 47 to 66%.
+A closed loop took 306,000 appends/s of 4 KiB, for **a limit of 5.0 s**, and 172,000 of mixed sizes (2.3 GB/s). **These hosts were busy**: in every run some head's host took 47 to 65% of its time, and some load machine's 36 to 66%.
 No sampled receipt read back wrong.
 
 | A cut of 10 s, in the order of each build's runs | Clients | Half; 90%; last, s | Failed | New connections per client | Median steal: heads; load |
@@ -123,11 +123,11 @@ No sampled receipt read back wrong.
 | Idle | 28; 31% | 54; 45% | 61; 63% | 44; 45% |
 | Thousand packets a second, in and out | 23; 27 | 6; 5 | 4; 4 | 10; 12 |
 
-**A backlog now costs less per append than a steady load.** In those runs the cluster stored up to 468,000 and 500,000 appends/s, against the closed loop's 306,000, and a head passed 1.0 to 1.5 packets per append instead of 2.7.
+**A backlog now costs less per append than a steady load.** In those runs the cluster stored up to 468,000 and 500,000 appends/s, against the closed loop's 306,000, and a head then passed 1.0 to 1.2 packets per append instead of 2.7.
 With 20,000 clients, the first three seconds stored 245,000, 308,000 and 419,000 appends, and nine tenths of the backlog were gone after 6 s.
 
 **What stands in the way is the tail.** A load machine has cleared only with the last of its 500 clients, and each has clients of every chain. In that run one head, with 64% steal time, took 2,300 appends/s at 1.7 s each, against 12,000 to 18,000 of the others.
-A write in flight there cannot move, since its head answers and commits. The last machines had 42 to 66% steal time themselves in 22 of 24 cases. At half of the size, with at most 28% at any head, the same client cleared in 5.4 and 6.4 s.
+A write in flight there cannot move, since its head answers and commits. The last four machines of a run had 42 to 66% steal time themselves in 21 of 24 cases. At half of the size, with at most 28% at any head, the same client cleared in 5.4 and 6.4 s.
 
 The search still makes most of the new connections. Its dials are accepted before they are abandoned, and a head that drains a backlog answers its first probe late enough to be suspected.
 
@@ -147,7 +147,7 @@ Its head was 8 to 22% idle, and had stored only 800 to 3,100 of its 7,500 append
 The other chains stored about 10,000 a second and then waited for the generator, whose memory for outstanding appends was full. At half of the size, nine chains of ten cleared within 17 s, most within 10, and the tenth had not after 25 s.
 That head was not profiled. The leads are the handshakes, the polls that reached its middle and tail, and the payloads that a retry reads for its comparison.
 
-**The mixed peak misses its p99.9 of 150 ms by far on these machines**, and the faults are not the cause. At half of the capacity, a fifth of all appends took over 150 ms, and 7 to 30% in every second, with or without a fault.
+**The mixed peak misses its p99.9 of 150 ms by far on these machines**, and the faults are not the cause. At half of the capacity, a fifth of all appends took over 150 ms, and 7 to 42% in every second, with or without a fault.
 The heads' mean latency followed their steal time, from 23 ms at 1% to 335 ms at 54%. Half of the blobs of 2 MiB, which are 0.1% of the appends, exceed 150 ms by themselves.
 Servers with 8 cores took no more: 566 MB/s on 5 chains, with heads that were 59% idle. The 328 ms of [an earlier build](time-breakdown.md#traffic-that-it-handles-badly) are from machines without steal time and with 1.7 times this capacity, so they cannot be compared.
 Near its capacity, a head also accepts 100 to 300 connections a second from clients that move for congestion.
