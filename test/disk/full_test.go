@@ -98,17 +98,23 @@ func (f *fixture) checkHealthy() {
 	f.checkBlobs()
 }
 
-// fillDisk takes the last byte of a mount, and then the space of its main reserve.
+// fillDisk takes the last byte of a mount, and then the space of its main reserve. A server keeps
+// that reserve while it has other space, such as that of a spare file that it has just deleted.
 func (f *fixture) fillDisk(mount string) (release func()) {
-	releaseFirst := consumeSpace(f.t, mount, 0)
+	var releases []func()
 	testutil.WaitUntil(f.t, "the main reserve is deleted", func() error {
+		releases = append(releases, consumeSpace(f.t, mount, 0))
 		if _, err := os.Stat(filepath.Join(mount, "ballast")); err == nil {
 			return errors.New("main reserve exists")
 		}
 		return nil
 	})
-	releaseSecond := consumeSpace(f.t, mount, 0)
-	return func() { releaseFirst(); releaseSecond() }
+	releases = append(releases, consumeSpace(f.t, mount, 0))
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
 }
 
 func (f *fixture) restartChain() {
