@@ -37,22 +37,15 @@ Only part 1 names the predecessor, and states the receipts of its last window. T
 | Pass the gaps that precede the waiver | A killed writer's spool may still fill those, and damage to a spool has no waiver |
 | Treat each part before the orphan's earliest as one of its predecessor | Built in 99094fe6, and undone. It returned the stranded frames, but [omitted parts in flight of an unrelated writer](bugs/fixlate-orphan-omits-frames-of-unrelated-writer.md) |
 | The same, only after a waiver | A paused writer or a killed one's spool can still fill such a gap |
-| **The orphan waits for the proofs of earlier gaps, and passes none without a stated receipt** | Chosen. A refusal is better than a false omission. Alone, it left the frames stranded |
 | Store part 1 on each chain that the run uses | Up to 8 MiB per chain at each start, and a new way to route an append |
-| A hash of the predecessor in the writer's ID | Exact, but the trail ends at a short run that is wholly lost |
-| **A sum in the writer's ID** | Chosen as well. Every part has the ID, and it is the only stored field that v0.6 lets a writer choose freely |
+| A hash of the predecessor in the writer's ID | Exact, but the trail ends at a short run that is wholly lost. Not built |
+| A sum of the runs and parts before it in the writer's ID | Built at 0397a909, and undone. It returned the stranded frames, but [a copy of a spool made followers omit frames silently](bugs/spool-link-of-clone-omits-frames.md). It also left an ID only 32 random bits of 72 |
+| **The orphan waits for the proofs of earlier gaps, and passes none without a stated receipt** | Chosen. The stranded frames stay, and are named. A refusal is better than a false omission |
 
-Of the ID's 9 random bytes, 5 are now the predecessor's, plus 2^20, plus its number of parts. The difference between two IDs thus counts the runs and the parts between them, also if those are lost.
-Only an orphan uses that, only for the nearest known writer, and only if that is unique and has withheld parts. After an unknown run, it assumes no receipt beyond the last frame that it has found. Costs:
-
-- Two starts from one position of a spool get the same ID once in 2^32, instead of 2^72.
-- One pair of unrelated writers in 2^20 looks linked. That matters if one is an orphan while the other has a gap for four scans, and fills it later.
-- The runs of a copy and of its original could be confused if a whole run is lost, so a spool that notices that it is a copy draws a random ID. An image of a disk does not notice.
-
-Orphans start one at a time, the earliest first, and only when no other writer has a frame. Limits for an orphan without a link, which is one of v0.6, the first of a copy, or one after 16 lost runs or 65,536 lost parts:
+Orphans start one at a time, the earliest first, and only when no other writer has a frame. Limits:
 
 - The order between an orphan and its predecessor rests on the heads' clocks, if both have gaps. A backlog's runs are only a round trip apart, so a writer that has started earlier gets 1 s of tolerance. Two runs can still be reversed by a larger offset, or by one above the time between their first stored parts.
-- A gap in the predecessor's last window withholds its later frames.
+- A gap in the predecessor's last window withholds its later frames. A fix needs the predecessor in more parts than the first, in an encoding that v0.6 accepts.
 - Nothing shows lost parts at the very end of the predecessor, so the orphan's warning says that there may be some. If a backup restores them, a reader that has passed the orphan returns them late.
 - If the predecessor ends inside a frame, a read after a waiver fails with `data lost` after all frames.
 

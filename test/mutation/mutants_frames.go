@@ -86,7 +86,7 @@ var _ = registerMutants([]mutant{
 		{"client/assembly/assembler.go", "w.suspicionCount >= lossScanCount && ", ""},
 	}},
 	{"R31", "The lost end of a predecessor ends the read", assemblyScripts, []edit{
-		{"client/assembly/assembler.go", "predecessor.receiptCount = max(predecessor.receiptCount, part.Sequence)", ""},
+		{"client/assembly/assembler.go", "predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)", ""},
 	}},
 	{"R31", "A part states receipts that have not arrived", nameWriterTest("TestFramesOfAnySizeAreAcknowledgedInOrder"), []edit{
 		{"client/streamwriter/ledger.go", "= l.parts[l.receiptCount].Request.Sequence - 1", "= l.parts[l.sentCount].Request.Sequence - 1"},
@@ -120,9 +120,6 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R30", "A lost first part passes the gap of another writer", testID{"internal/client/assembly", "TestOrphanPassesNoGapOfAnotherWriter"}, []edit{
 		{"client/assembly/orphan.go", "if part.UnixNanos < unixNanos {", "if part.UnixNanos < unixNanos {\nw.receiptCount = max(w.receiptCount, part.Request.Sequence)"},
-	}},
-	{"R30", "A lost first part strands the frames of the previous run", nameWriterTest("TestIntactFramesOutlastTheFirstPartsOfLaterRuns"), []edit{
-		{"client/assembly/assembler.go", "a.linkOrphan(w)", ""},
 	}},
 	{"R30", "A split frame is begun before its loss is known", testID{"client", "TestAllowIncompleteOmitsASplitFrameThatIsNotHeld"}, []edit{
 		{"../client/catoutput.go", "range group.Parts[1:] {", "range group.Parts[:0] {"},

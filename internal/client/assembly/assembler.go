@@ -90,7 +90,7 @@ type writer struct {
 	successors []*writer
 	// predecessors is nil until a group is returned.
 	predecessors *lineage
-	// predecessor is what part 1 or the ID names, and lastPart what a successor names.
+	// predecessor is what part 1 names, and lastPart what a successor names.
 	predecessor record.RequestID
 	lastPart    uint64
 	// The last suspicionCount scans ended without one of the parts up to suspected, which had receipts before them.
@@ -188,21 +188,16 @@ func (a *Assembler) Add(r ordering.Record) error {
 		return a.compareCopy(w, part)
 	}
 	if layout.Predecessor.Sequence > 0 {
-		a.addPredecessor(w, layout.Predecessor).lastPart = layout.Predecessor.Sequence
+		predecessor := a.loadWriter(layout.Predecessor.Writer)
+		predecessor.receiptCount = max(predecessor.receiptCount, layout.Predecessor.Sequence)
+		predecessor.successors = append(predecessor.successors, w)
+		predecessor.lastPart = layout.Predecessor.Sequence
+		w.predecessor = layout.Predecessor
 	}
 	w.waiting[sequence] = part
 	a.waitingCount++
 	a.markReady(w)
 	return nil
-}
-
-// addPredecessor makes w wait for part, which had a receipt like all before it. It returns the writer of part.
-func (a *Assembler) addPredecessor(w *writer, part record.RequestID) *writer {
-	predecessor := a.loadWriter(part.Writer)
-	predecessor.receiptCount = max(predecessor.receiptCount, part.Sequence)
-	predecessor.successors = append(predecessor.successors, w)
-	w.predecessor = part
-	return predecessor
 }
 
 func (a *Assembler) markReady(w *writer) {
@@ -318,7 +313,6 @@ func (a *Assembler) EndScan() (isSuspected bool, err error) {
 		if w.suspicionCount >= lossScanCount {
 			w.lostEnd = min(w.suspected, math.MaxUint64-1)
 			a.markReady(w)
-			a.linkOrphan(w)
 		}
 		// A skip may reach a later gap.
 		isSuspected = true

@@ -1,15 +1,13 @@
 package assembly
 
-// This file orders the orphans: the writers whose part 1 is lost, which names the predecessor. All parts of that had receipts
-// before the orphan sent any. The orphan's ID identifies it too, unless v0.6 drew that. So the orphan also waits for the proofs of
-// earlier gaps. No other gap is passed, since it may be a part in flight of an unrelated writer. See journal/skipping-lost-frames.md.
+// This file orders the orphans: the writers whose part 1 is lost, which alone names the predecessor. All parts of that had
+// receipts before the orphan sent any, so the orphan waits for the proofs of earlier gaps. A gap without a stated receipt
+// is never passed, since it may be a part in flight of an unrelated writer. See journal/skipping-lost-frames.md.
 
 import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // maxClockOffset is how much later than an orphan's start the last parts of its predecessor may seem, by the clocks of other heads.
@@ -18,59 +16,6 @@ const maxClockOffset = time.Second
 // isOrphan reports whether part 1 of w is lost, and may not be skipped yet.
 func (w *writer) isOrphan() bool {
 	return w.lostEnd > 0 && w.next == 1 && w.waiting[1] == nil && !w.maySkipFirstPart
-}
-
-// findLastKnown returns the highest sequence of w that is found, passed or stated to have had a receipt.
-func (w *writer) findLastKnown() uint64 {
-	sequence := max(w.next-1, w.receiptCount)
-	for found := range w.waiting {
-		sequence = max(sequence, found)
-	}
-	return sequence
-}
-
-// findLinkedPart returns the last known part of the nearest writer that the ID of w follows. It is zero
-// unless there is exactly one, since the copies of a spool have writers at equal distances.
-func (a *Assembler) findLinkedPart(w *writer) (nearest record.RequestID, distance record.LinkDistance) {
-	distance.WriterCount = math.MaxUint64
-	compare := func(part record.RequestID) {
-		switch other, isLinked := record.MeasureLink(part, w.id); {
-		case !isLinked:
-		case other.WriterCount < distance.WriterCount:
-			nearest, distance = part, other
-		case other.WriterCount == distance.WriterCount:
-			nearest = record.RequestID{}
-		}
-	}
-	for _, other := range a.ordered {
-		compare(record.RequestID{Writer: other.id, Sequence: other.findLastKnown()})
-	}
-	for id, progress := range a.progress.writers {
-		if count := len(progress.Parts); a.writers[id] == nil && count > 0 {
-			compare(record.RequestID{Writer: id, Sequence: progress.Parts[count-1].End - 1})
-		}
-	}
-	return nearest, distance
-}
-
-// linkOrphan gives an orphan the predecessor that its ID names, if that has parts which are not returned.
-func (a *Assembler) linkOrphan(w *writer) {
-	if !w.isOrphan() || w.predecessor.Sequence > 0 {
-		return
-	}
-	part, distance := a.findLinkedPart(w)
-	predecessor := a.writers[part.Writer]
-	if part.Sequence == 0 || predecessor == nil || len(predecessor.waiting) == 0 {
-		return
-	}
-	if distance.WriterCount == 0 {
-		part.Sequence += distance.PartCount
-		predecessor.lastPart = part.Sequence
-	} else if last := predecessor.waiting[part.Sequence]; last != nil && last.layout.Continues {
-		// The number of its last part is unknown, but a spool ends with a whole frame.
-		part.Sequence++
-	}
-	a.addPredecessor(w, part)
 }
 
 // findStartTime returns the earliest time of a waiting part of w and its successors, or math.MaxInt64.

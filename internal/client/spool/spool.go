@@ -110,15 +110,6 @@ func Open(config Config) (s *Spool, err error) {
 	return s, nil
 }
 
-// LinkWriter replaces Config.Writer with its record.LinkWriter, and precedes the first Append. A copy of
-// a spool keeps the random ID, since a link could pass for one to the writers of the original.
-func (s *Spool) LinkWriter() {
-	if s.end.Predecessor.Sequence > 0 && !s.isCopy {
-		s.end.Next.Writer = record.LinkWriter(s.config.Writer, s.end.Predecessor, s.config.Prefix)
-		s.nextPart = s.end
-	}
-}
-
 // End returns the position after the last whole frame.
 func (s *Spool) End() Position { return s.end }
 

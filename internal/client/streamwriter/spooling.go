@@ -65,8 +65,6 @@ func (w *Writer) openSpool() (*spool.Reader, error) {
 	if err != nil {
 		return nil, w.describeSpoolError(err)
 	}
-	files.LinkWriter()
-	w.config.Writer = files.End().Next.Writer
 	s := &spooling{files: files, syncedCount: files.End().NextFrame, taskCount: 2}
 	if s.usedBytes, err = s.measureBacklog(); err != nil {
 		return nil, w.describeSpoolError(cmp.Or(err, files.Close()))

@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/client/ordering"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/spooltest"
@@ -343,32 +342,5 @@ func TestSpoolSendsMostOfTheWindowAndStillTakesFrames(t *testing.T) {
 		}
 		cancel()
 		<-w.Done()
-	})
-}
-
-// The parts of each run are sent together, so they state no receipts for each other.
-func TestIntactFramesOutlastTheFirstPartsOfLaterRuns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, disk := newFakeCluster(t), memoryfilesystem.New()
-		c.beforeStore = func(context.Context, *record.Record) error {
-			time.Sleep(time.Second)
-			return nil
-		}
-		const runFrames = 3
-		for run := range byte(5) {
-			w := c.openWriter(t.Context(), c.newSpoolConfig(disk))
-			for index := range byte(runFrames) {
-				requireSuccess(t, w.WriteFrame([]byte{run*runFrames + index}))
-				synctest.Wait()
-			}
-			requireSuccess(t, w.Close())
-		}
-		expected := [][]byte{{0}, {2}, {4}, {11}, {12}, {13}, {14}}
-		c.records = slices.DeleteFunc(c.records, func(r ordering.Record) bool {
-			return !slices.ContainsFunc(expected, func(frame []byte) bool { return frame[0] == c.content[r.Offset] })
-		})
-		if actual := c.readIntactFrames(); !slices.EqualFunc(actual, expected, bytes.Equal) {
-			t.Errorf("frames = %v, expected %v", actual, expected)
-		}
 	})
 }
