@@ -73,6 +73,9 @@ var _ = registerMutants([]mutant{
 	{"R4", "A retry waits for only one of its first attempts", testID{"internal/server/head", "TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther"}, []edit{
 		{"server/head/attempts.go", "released != nil; released = bucket.watchAttempt(runtime, id)", "released != nil; released = nil"},
 	}},
+	{"R4", "A query of an outcome takes no claim", testID{"internal/server/head", "TestOutcomeQueriesWaitForEveryKindOfAttempt"}, []edit{
+		{"server/head/compare.go", "h.acquireClaim(w, claimKey{prefix: request.Name, request: request.Request}, rangeset.Range{End: 1})", "error(nil)"},
+	}},
 	{"R4", "A retry is refused for good after a seal has failed its first attempt", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
 		{"server/head/conflicts.go", "w.view.Replica.IsSealed()", "false"},
 	}},

@@ -71,7 +71,11 @@ func (h *Head) findOutcome(origin lookup.Request, view *epoch.View, request *pro
 	w := &Write{view: view}
 	w.IsPinned = true
 	w.Record = record.Record{Kind: record.KindAppend, Name: request.Name, Request: request.Request}
+	if err := h.acquireClaim(w, claimKey{prefix: request.Name, request: request.Request}, rangeset.Range{End: 1}); err != nil {
+		return nil, 0, err
+	}
 	blob, err := h.fenceAndFindAppend(w)
+	h.claims.release(w.claim)
 	if err != nil {
 		return nil, 0, err
 	}

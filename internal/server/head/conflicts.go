@@ -25,8 +25,8 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	case w.hasKey():
 		key, findOriginal = claimKey{prefix: w.selectPrefix(), key: w.Key}, h.findOriginalOfKey
 	}
-	if w.claim = h.claims.acquire(key, claimed); w.claim == nil {
-		return protocol.Errorf(protocol.Unavailable, "a competing write to %q was not committed within %v", w.Name, claimTimeout)
+	if err := h.acquireClaim(w, key, claimed); err != nil {
+		return err
 	}
 	original, err := findOriginal(w)
 	if original == nil && err == nil {
@@ -80,6 +80,14 @@ func (h *Head) confirmOriginal(w *Write, original *record.Entry) (missingCount i
 	return missingCount, err
 }
 
+// acquireClaim sets w.claim, unless it returns an error.
+func (h *Head) acquireClaim(w *Write, key claimKey, claimed rangeset.Range) error {
+	if w.claim = h.claims.acquire(key, claimed); w.claim == nil {
+		return protocol.Errorf(protocol.Unavailable, "a competing write to %q was not committed within %v", w.Name, claimTimeout)
+	}
+	return nil
+}
+
 // findOriginalAppend returns the visible record of an earlier attempt of an
 // append or a reservation without a key, or nil.
 func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
@@ -96,6 +104,7 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 
 // fenceAndFindAppend decides the outcome of the first attempt of w, which takes no claim. If that
 // has been admitted, it is completed after the wait. If it arrives later, it is refused.
+// The caller holds the claim of the request, so no retry is uncommitted.
 func (h *Head) fenceAndFindAppend(w *Write) (*record.Entry, error) {
 	h.attempts.fenceFirstAttempts(h.Runtime, w)
 	// An attempt that a seal has failed is in no index, but may still become visible.

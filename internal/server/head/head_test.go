@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/replication/batcher"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
@@ -221,6 +222,39 @@ func TestOutcomeIsAbsentOnlyWithProof(t *testing.T) {
 			f.findError = findError
 			_, err := f.head.Compare(new(transport.Request), &protocol.CompareRequest{Target: protocol.CompareOutcome, Name: manifest.FormatBlobPrefix("object")}, nil, true)
 			servertest.ExpectError(t, err, expected)
+		})
+	}
+}
+
+// The replica commits nothing, so only its seal decides an attempt.
+func TestOutcomeQueriesWaitForEveryKindOfAttempt(t *testing.T) {
+	for name, isRetry := range map[string]bool{"first attempt": false, "retry": true} {
+		servertest.RunCase(t, name, func(t *testing.T) {
+			f := newFixture(t)
+			f.write.Name, f.write.IsRetry = manifest.FormatBlobPrefix("object"), isRetry
+			query := &protocol.CompareRequest{Target: protocol.CompareOutcome, Name: f.write.Name, Request: f.write.Record.Request}
+			_, err := servertest.Call(t, func(request *transport.Request) {
+				f.write.Request = request
+				f.head.Handle(&f.write)
+			})
+			servertest.ExpectError(t, err, transport.ErrTimeout)
+			results := make(chan error, 2)
+			for range cap(results) {
+				go func() {
+					_, err := f.head.Compare(new(transport.Request), query, nil, true)
+					results <- err
+				}()
+			}
+			if synctest.Wait(); len(results) > 0 {
+				t.Fatalf("a query returned %v before the seal, expected it to wait", <-results)
+			}
+			f.view.Replica.Seal()
+			if synctest.Wait(); len(results) < cap(results) {
+				t.Fatalf("%d queries returned after the seal, expected %d", len(results), cap(results))
+			}
+			for range cap(results) {
+				servertest.ExpectError(t, <-results, batcher.ErrSealed)
+			}
 		})
 	}
 }
