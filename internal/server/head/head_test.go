@@ -202,6 +202,9 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 				f.head.Handle(&f.write)
 			})
 			servertest.ExpectError(t, err, testCase.expected)
+			if !errors.Is(err, submitted) && (f.write.claim != nil || f.write.firstAttempt.bucket != nil) {
+				t.Error("the answered write still blocks its retries, expected it to have released its claim and its first attempt")
+			}
 			if err != nil {
 				return
 			}
