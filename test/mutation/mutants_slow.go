@@ -92,7 +92,7 @@ var _ = registerMutants([]mutant{
 		{"../client/exchange.go", "o.client.topology.clusterMap.Load().FailureTimeout()", "cluster.DefaultFailureTimeout"},
 	}},
 	{"P5", "A client's writes leave the head's queue in arrival order", testID{"internal/server/replication/batcher", "TestOldestCallOfAClientGoesFirstInItsTurns"}, []edit{
-		{"server/replication/batcher/backlog.go", "if w.startMilliseconds != other.startMilliseconds {", "if false {"},
+		{"server/replication/batcher/backlog.go", "case w.startMilliseconds != other.startMilliseconds:", "case false:"},
 	}},
 	{"P5", "The oldest call of all clients gets no extra share", testID{"internal/server/replication/batcher", "TestClientWithTheOldestCallsGetsABoundedExtraShare"}, []edit{
 		{"server/replication/batcher/backlog.go", "b.ageCredit > 0 &&", "false &&"},
@@ -104,7 +104,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/batcher/backlog.go", "arrival-maxPriorityAge.Milliseconds())", "0)"},
 	}},
 	{"P5", "A write states its start to a server of an earlier release", testID{"client", "TestWriteStatesItsStartOnlyOnceEveryServerReadsIt"}, []edit{
-		{"../client/write.go", "m.SelectFormat() > cluster.OldestSupportedFormat", "true"},
+		{"../client/write.go", "o.client.topology.acceptsStartTimes.Load()", "true"},
 	}},
 	{"P5", "An adoption waits until an idle disk counts as hung", testID{"internal/storage", "TestProjectionsAndMapsDoNotWaitUntilAnIdleDiskCountsAsHung"}, []edit{
 		{"storage/metadata/metadata.go", "logDisks, name, data, furtherCopyTimeout)", "logDisks, name, data, platform.NoTimeout)"},

@@ -52,6 +52,19 @@ func scanMark(m *machine, log cluster.EpochID) (highest uint64) {
 	return highest
 }
 
+// markReader is a mark file that is open for reading.
+type markReader struct {
+	filesystem.File
+	machine *machine
+	log     cluster.EpochID
+}
+
+func (f markReader) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	f.machine.loadedMarks[f.log] = max(f.machine.loadedMarks[f.log], decodeMark(data[:count], f.log))
+	return count, err
+}
+
 // observedMarks is a mark file that is open for writing.
 type observedMarks struct {
 	filesystem.File
@@ -73,8 +86,8 @@ func (f *observedMarks) WriteBuffers(buffers [][]byte, offset int64) error {
 		s.failf("R1: %s writes the mark %d to %s, but has synced only %v", m.name, f.pending, f.path, m.ledger.syncedRanges[f.log])
 	case f.pending == 0 && !isNew:
 		s.failf("R1: %s writes the mark 0 to %s, which is not new", m.name, f.path)
-	case isNew && f.pending <= m.ledger.writtenMarks[f.log]:
-		// It repeats a mark that may be durable already, or has the mark 0, so it reports nothing and may overlap a mark on another disk.
+	case isNew && f.pending <= max(m.ledger.marks[f.log], m.loadedMarks[f.log]):
+		// It repeats a mark that was synced or loaded from a disk, or has the mark 0, so it reports nothing and may overlap a mark on another disk.
 		f.slots = [2]uint64{f.pending, f.pending}
 		return f.disks.runOperation(f.path, "writes", func() error { return f.File.WriteBuffers(buffers, offset) })
 	case m.markWrites[f.log] != "" && !f.followsHungWrite():

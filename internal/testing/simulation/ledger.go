@@ -145,7 +145,10 @@ func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.Fi
 		}
 		return temporaryPack{file}, nil
 	}
-	if log, isMark := parseMarkPath(path); err == nil && isMark && isWriter {
+	if log, isMark := parseMarkPath(path); err == nil && isMark {
+		if !isWriter {
+			return markReader{file, d.machine, log}, nil
+		}
 		return &observedMarks{File: file, disks: d, path: path, log: log}, nil
 	}
 	segmentPath := strings.TrimSuffix(path, ".tmp")

@@ -51,6 +51,8 @@ type machine struct {
 	replicatedLogs map[cluster.EpochID]bool
 	// markWrites has the logs of which process has written a mark, with its path while one is in flight.
 	markWrites map[cluster.EpochID]string
+	// loadedMarks has the highest mark of each log that process has read. Its sync may have failed.
+	loadedMarks map[cluster.EpochID]uint64
 	// isClaimed is true while a fault controls the process and the directories.
 	isClaimed bool
 	// isDestroyed machines never start again.
@@ -174,7 +176,7 @@ func (s *simulation) startServer(m *machine) {
 	m.initialBatches = stored
 	m.progress.nextStep = ""
 	m.replicatedLogs = map[cluster.EpochID]bool{}
-	m.markWrites = map[cluster.EpochID]string{}
+	m.markWrites, m.loadedMarks = map[cluster.EpochID]string{}, map[cluster.EpochID]uint64{}
 	clear(m.lostDuplicates)
 	for _, written := range m.overwrites {
 		written.hasWriter, written.isOpened = true, true
