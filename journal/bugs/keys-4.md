@@ -1,6 +1,7 @@
-# keys-4: keyed appends at the peak break P5 after a cut (open)
+# keys-4: an outdated checkpoint failed a resumed upload
 
-- **Found by:** a model, in one run at full size at 0eab7197. No other build ran that load.
-- **How it showed:** The backlog took 39 s, and 10,726 appends failed on the 26 load machines whose results remain.
-- **Cause:** Not established. [The run's entry](../backlog-time.md#other-loads-and-faults) has the measurements and the leads.
-- **Fix:** None was tried.
+- **Found by:** a model acting as a tester, as a lead from reading the code. It was reproduced against mock servers only.
+- **Cause:** A head answers `not_found` if it has no such blob, as after a restore of the cluster from an older copy. `isBlobReadable` expected `unwritten`, and returned the error. Every later attempt with that checkpoint failed the same way.
+- **Fix:** The upload sends that blob again.
+- **Test:** `TestResumedUploadSendsABlobThatTheClusterLacks`.
+- **Cost:** None.

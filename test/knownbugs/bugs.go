@@ -97,7 +97,7 @@ var openBugs = []bug{
 	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
 	{id: "generation-1", unreproduced: "it was found by reading, and no script is written yet"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
-	{id: "keys-4", unreproduced: "it was seen only on separate machines"},
+	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
 	{id: "uplink-1", unreproduced: "no script is written yet"},
 	{id: "spool-1", script: "fixlate_spool_restored_in_place_reports_false_loss", isSlow: true},
 	{id: "found-35", unreproduced: "no script is written yet"},
