@@ -340,3 +340,25 @@ are no cases of their own. `TestRetryWaitsForEachOfItsFirstAttemptsAndNoOther` a
 
 Seed 77023 of `TestSeeds` failed with "another mark is in flight". Three syncs of the mark 4096 had failed, a later load read it from the page cache, and both disks then got a new file with that mark at once.
 The log was synced that far, and any of the failed syncs could have made the mark durable, so no state is new. The check now exempts a new file whose mark is at most one that this machine has written, instead of synced. A higher mark, and every overwrite, is checked as before.
+
+That exemption was then narrowed, as the next section says.
+
+## A second reading of the changes since e3db9d4e
+
+A model that wrote none of them read every changed or deleted test, checker rule, script and mutant. No seed was removed, and no time limit was raised.
+
+| Change | Verdict |
+| --- | --- |
+| R1's "another mark is in flight" exempts a new file with a *synced* mark | Sound. Such a file announces nothing, must be below the synced log, and now counts for the check of the newest slot |
+| The same for any *written* mark | **Too wide.** It also exempted a copy of the mark in flight, and the retry of a failed mark in a new file, which does announce it. The mark must now be synced, or have been read from a disk by that process. Seed 77023 and its 399 successors pass with that at the commit where it failed |
+| The tests of `WaitForSubmitted` | **Weaker in two ways.** The old wait also covered an uncommitted retry, and any number of waiters, on which [a query of an outcome relied](bugs/outcome-query-without-a-claim.md). And no test showed that each refusal releases its first attempt. `TestOutcomeQueriesWaitForEveryKindOfAttempt` and every answered case of `TestHandleDecidesEachWrite` now check those |
+| `TestP5MemberThatLosesLargeFramesIsRemoved` | As strict. The filter and the expectations are the same, and the frame is again above the filter's size |
+| The number of pieces, the rate of a busy link, the memory limit's table | As strict: exact values that follow changed constants |
+| `TestReadJoinsNoConfirmationThatHasStarted`, `TestCachedReadsDoNotWaitForUncachedOnes` | As strict. The first now covers the default path |
+| The TLS record reader's tests, `TestTailIsOvertakenOnlyByAFarFasterConnection`, `TestRandomPiecesReachTheTailOnce` | Stricter |
+| `decodeInPieces`, the registry's mocks, `countWaiters`, moved fields | The same assertions |
+| The script of fence-5 pauses the registry's nodes | It is expected to fail, and shows what remains of that bug. `TestSlowAppendIsWrittenOnce` and the two tests of slow registry reads cover its former trigger |
+| `fillDisk` [keeps filling](bugs/full-disk-test-waits-for-reserve.md) while it waits | As strict: the same timeout, and a disk that stays full must still lose its reserve. It was read, not run |
+| Mutants | Two of `mutants_slow.go` no longer applied, and were updated. All 906 apply, the 185 that edit a changed file compile, and the changed ones are killed |
+
+The reader itself wrote the narrower exemption and the two checks of the head, so those have had no second reader.
