@@ -82,10 +82,21 @@ In the third round they waited 89 s with v0.6, and **220 s** with the new code. 
 | `commands`: `stream`; a scan; `cat`; into a pipe, MB/s | 1,560; 1,944; 1,818; 1,229 | 1,472; **1,646**; 1,754; **1,106** |
 | `slow-head`: longest frame; longest lag, s | 0.43; 0.47 | 0.29; **1.78** |
 
-An [earlier pair](follower-lag.md#at-full-load) of `8m` had 2,421 and 2,067 MB/s, so that loss is probably real. The writer's wait of 4.3 s behind a slow head is gone.
+An [earlier pair](follower-lag.md#at-full-load) of `8m` had 2,421 and 2,067 MB/s, which suggested a real loss. The next series refutes that. The writer's wait of 4.3 s behind a slow head is gone.
 
 | Emulated hard disks: `diskbench -scale 0.125 -prefixes 56` | 0e7f4830 | e81777ba |
 | --- | --- | --- |
 | `-duration 10s ingest`, 7,500 appends/s: p50; p99, ms | 3.3; 14 | **4.0**; **319** |
 | `-duration 4s readers`: its four measurements in order, MB/s | 221; 700; 695; 141 | 212; 806; 778; 131 |
 | The readers' peak memory, MiB | 489 | 419 |
+
+## Three of those again, at 4f228539
+
+The streams ran with `GIGABYTES=8`. The undisturbed runs show no loss, except 4 to 5% for frames of 4 KiB.
+
+| Case | 0e7f4830 | 4f228539 |
+| --- | --- | --- |
+| The processors waited for their host's, s | 1; 1; **168** | 2; **151**; 1 |
+| A stream's `8m`, MB/s | 2,431; 2,445; 963 | 2,463; 2,599; 2,431 |
+| A stream's `4k`, per second | 468,872; 469,864; 409,004 | 452,306; 320,698; 444,765 |
+| `4k-tls`, per second | 142,142; 143,520; 140,341 | 145,898; 54,236; 143,938 |
