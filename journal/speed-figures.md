@@ -15,7 +15,7 @@ Rows of one chain on loopback are medians of [the first series](#appends-at-0eab
 | `9000-half-load`: small appends' p99.9 | 109 ms | 39 ms | 50 ms | Met in both undisturbed runs. [Another series](head-cost.md#result) had 62 and 36 ms | |
 | `4k`; `mixed`, against NATS | 1.33; 1.75 | 1.32; 1.79 | 2 | **Missed** | [The hops and the processors](head-cost.md#what-stands-in-the-way) |
 | One chain on links of 250 MB/s, mixed | 213 MB/s earlier; 201 at the parent of the links' changes | 216 MB/s (211 to 223) with those changes (d4564447) | 240 | **Missed** | [Receipts queue behind batches](link-cost.md#why-the-link-was-idle) |
-| A follower's longest lag behind a slow server | 0.47 to 4.4 s | 1.78 s behind a slow head in one run at e81777ba. 0.75 and 2.05 s behind a slow tail at a72604e5 | 1 s | **Missed** | Not traced. See [the follower's lag](follower-lag.md#at-full-load) |
+| A follower's longest lag behind a slow server | 0.55 to 4.8 s | 0.33 to 1.30 s at 4f228539, and once 1.78 s on a busy host | 1 s | **Missed** in one run of six | [The writer's own wait behind a slow tail](#slow-servers-and-ranges-at-4f228539) |
 
 ## Method
 
@@ -100,3 +100,18 @@ The streams ran with `GIGABYTES=8`. The undisturbed runs show no loss, except 4 
 | A stream's `8m`, MB/s | 2,431; 2,445; 963 | 2,463; 2,599; 2,431 |
 | A stream's `4k`, per second | 468,872; 469,864; 409,004 | 452,306; 320,698; 444,765 |
 | `4k-tls`, per second | 142,142; 143,520; 140,341 | 145,898; 54,236; 143,938 |
+
+## Slow servers and ranges, at 4f228539
+
+| Case | 0e7f4830 | 4f228539 |
+| --- | --- | --- |
+| The processors waited for their host's, s | 26; 11; 5 | 55; 37; 32 |
+| `slow-head`: longest frame, s | 0.29; 0.45; 0.44 | 0.37; 0.36; 0.29 |
+| Longest lag | 4.79; 0.68; 0.55 | 0.47; 0.57; 0.33 |
+| `slow-tail`: longest frame | 0.46; 0.43; 0.46 | **0.84; 1.06; 0.90** |
+| Longest lag | 2.15; 1.46; 0.64 | 0.87; **1.30**; 0.93 |
+| `ranges-beside-ingest`: p99 of appends, ms | 17; 13; 13 | **19; 17; 19** |
+| Of reads | 15; 12; 12 | **18; 17; 16** |
+
+A follower now adds at most 0.25 s to the writer's longest frame. What remains is that frame, which **takes twice as long as with v0.6 behind a slow tail** (slow-tail-1). Neither its cause nor its commit is known.
+The p99 beside ranges is a third higher, but the new code also waited more for its host in every round. The hard disks' ingest kept its 7,500 appends/s in all six runs, and my filter cut off its latency.
