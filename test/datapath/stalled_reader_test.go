@@ -58,6 +58,11 @@ func TestStalledReadersDelayNoOtherAndResume(t *testing.T) {
 
 	for index, reader := range readers {
 		header, body, err := reader.ReadFrame()
+		// A request that waits its turn gets notices before its response.
+		for err == nil && header.CallID == 0 {
+			body.Release()
+			header, body, err = reader.ReadFrame()
+		}
 		testutil.RequireNoError(t, err)
 		if header.Type != protocol.TypeReply || !bytes.Equal(body.Bytes[protocol.ReadChecksumBytes:], expected) {
 			t.Errorf("reader %d: response %+v differs from the stored range", index, header)
