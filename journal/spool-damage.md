@@ -45,7 +45,7 @@ A backup reads the marks and the segments at different moments, so the marks [na
 
 A copy of a spool in use is only shorter than its marks. So those [still hold](bugs/fixlate-damaged-spool-copy-repeats-frame.md) if the newest segment has an invalid header, or if every marked frame is stored.
 The first start rewrites the identity, so only that one takes a truncation for the copy's end. A segment that the writer deleted between two copied ones still reports a loss.
-So does [a copy over the existing file](bugs/fixlate-spool-restored-in-place-reports-false-loss.md), which keeps the identity.
+[A copy over the existing files](bugs/fixlate-spool-restored-in-place-reports-false-loss.md) keeps the identity, and needs other evidence.
 
 ## A full disk
 

@@ -212,8 +212,8 @@ func testKilledStreamWriter(s *shell) {
 		}
 	}
 	s.expectOutput(encodeFrames(frames...), "cat", "killed", "--framed")
-	if entries, err := os.ReadDir(filepath.Join(s.directory, "spool")); err != nil || len(entries) != 3 {
-		s.Errorf("the spool has %v, %v; expected its lock, its marks and one segment", entries, err)
+	if entries, err := os.ReadDir(filepath.Join(s.directory, "spool")); err != nil || len(entries) != 4 {
+		s.Errorf("the spool has %v, %v; expected its lock, its marks, its tombstone and one segment", entries, err)
 	}
 }
 

@@ -100,7 +100,6 @@ var openBugs = []bug{
 	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
 	{id: "uplink-1", unreproduced: "no script is written yet"},
 	{id: "slow-tail-1", unreproduced: "the case slow-tail of benchmarks/streams.sh shows it"},
-	{id: "spool-1", script: "fixlate_spool_restored_in_place_reports_false_loss", isSlow: true},
 	{id: "found-35", unreproduced: "no script is written yet"},
 	{id: "pack-1", unreproduced: "no script is written yet"},
 }

@@ -29,6 +29,8 @@ type Directory interface {
 	Sync() error
 	// ReadIdentity returns a value that differs in a copy of the directory or of its marks, which must exist.
 	ReadIdentity() (uint64, error)
+	// ReadModificationTime returns nanoseconds of the filesystem's clock.
+	ReadModificationTime(name string) (int64, error)
 }
 
 // File is an open file of a Directory. Its content and size are durable after Sync.
@@ -124,6 +126,14 @@ func (d localDirectory) Sync() error {
 	}
 	defer file.Close()
 	return file.Sync()
+}
+
+func (d localDirectory) ReadModificationTime(name string) (int64, error) {
+	info, err := os.Stat(d.locate(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.ModTime().UnixNano(), nil
 }
 
 type localFile struct{ *os.File }

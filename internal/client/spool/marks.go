@@ -16,9 +16,10 @@ import (
 const (
 	marksName  = "marks"
 	marksMagic = "CSSM"
-	// The two records of the file have different writers. It fits into one sector, so a write of either is atomic.
+	// The records of the file are written separately. It fits into one sector, so each write is atomic.
 	storedCountOffset = 104
-	marksBytes        = storedCountOffset + 16
+	segmentTimeOffset = storedCountOffset + 16
+	marksBytes        = segmentTimeOffset + 16
 )
 
 // marks is the first record of the file.
@@ -60,7 +61,7 @@ func (s *Spool) loadMarks() (isValid bool, err error) {
 	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
-	storedRecord := data[storedCountOffset:]
+	storedRecord := data[storedCountOffset:segmentTimeOffset]
 	if storedCount := codec.NewDecoder(storedRecord).ReadUint64(); slices.Equal(storedRecord, s.encodeStoredCount(storedCount)) {
 		s.storedCount = storedCount
 	}
@@ -76,6 +77,7 @@ func (s *Spool) loadMarks() (isValid bool, err error) {
 		return false, s.config.newForeignError(findSegmentHeader(s.config.Directory))
 	}
 	s.marks, s.isCopy = decoded, identity != s.identity
+	s.segmentTimeRecord = data[segmentTimeOffset:]
 	return true, nil
 }
 

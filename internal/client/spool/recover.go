@@ -71,6 +71,9 @@ func (s *Spool) recoverSegments() error {
 	if !hasMarks && s.marksFile != nil && (len(s.segments) == 0 || s.storedCount > s.end.NextFrame) {
 		return fmt.Errorf("%w: the marks are invalid and the newest frames are missing, so the next frame's number is unknown", ErrCorrupt)
 	}
+	if err := s.loadTombstones(); err != nil {
+		return err
+	}
 	s.storedCount = min(s.storedCount, s.end.NextFrame)
 	next := marks{s.end, s.marks.firstFrame}
 	if (!hasMarks || s.isCopy) && len(s.segments) > 0 {
@@ -80,6 +83,7 @@ func (s *Spool) recoverSegments() error {
 	if err := s.config.Directory.Sync(); err != nil {
 		return err
 	}
+	s.recordSegmentTime()
 	return s.saveMarks(next)
 }
 
@@ -163,7 +167,7 @@ func (r *segmentReader) readSegmentHeader(config *Config, hasMarks bool, endFram
 // segments, so it ends with its last whole frame, unless it has an invalid header or every marked frame is stored.
 func (s *Spool) removeTornEnd(r *segmentReader, hasMarks bool) error {
 	syncedEnd := s.marks.end.NextFrame
-	ignoresMarkedEnd := s.isCopy && r.start.Next.Sequence > 0 && s.storedCount < syncedEnd
+	ignoresMarkedEnd := (s.isCopy || s.isRestoredSegment(r.number)) && r.start.Next.Sequence > 0 && s.storedCount < syncedEnd
 	if ignoresMarkedEnd || r.start.Next.Sequence > 0 && r.start.NextFrame >= syncedEnd {
 		s.end = r.start
 	}

@@ -4,6 +4,7 @@
 // is synced before the next one exists. Segments are deleted oldest first, and the newest always stays. The marks are synced after
 // the frames that they cover, and before those are sent. Either they or the newest segment tell the next writer its position.
 // The files of a copy may be of different moments, so its marks prove nothing about frames before or after its segments.
+// An empty file deleted-NUMBER names the last deleted segment.
 //
 // Integers are little-endian, a varint is unsigned LEB128, a string is a varint length and its bytes, and a checksum is
 // CRC-64/NVME. Sizes are in bytes. A request ID is a writer (16) and a sequence (varint). A position is the request IDs
@@ -13,7 +14,8 @@
 //	each part  "CSP2", request ID, its first frame's number and the payload's length (varints), the payload's
 //	           checksum (8), a record.Part (string), checksum (8), payload
 //	marks      "CSSM", version (4), the checksum of cluster ID and prefix (8), the directory's identity (8), the position after the
-//	           synced frames, the first frame that is not deleted (varint), checksum (8); at offset 104, the count of stored frames (8), checksum (8)
+//	           synced frames, the first frame that is not deleted (varint), checksum (8); at offset 104, the count of stored frames (8), checksum (8);
+//	           optionally at offset 120, the newest segment's modification time at that sync (8), checksum (8)
 //
 // The checksum of a part's header starts with the writer (16), the segment's number (8) and the header's offset (8).
 //
@@ -89,6 +91,10 @@ type Spool struct {
 	// identity is that of the directory. isCopy is true if Open found another in the marks.
 	identity uint64
 	isCopy   bool
+	// segmentTimeRecord is the one that Open found in the marks.
+	segmentTimeRecord []byte
+	// tombstone is the number of the last deleted segment, if that has a file.
+	tombstone uint64
 
 	// mutex guards the changes of these fields, and their use by the concurrent callers. It is not held during I/O.
 	mutex     sync.Mutex
@@ -153,6 +159,7 @@ func (s *Spool) Sync() error {
 	if err := s.syncFile(s.file); err != nil {
 		return err
 	}
+	s.recordSegmentTime()
 	return s.saveMarks(marks{s.end, s.marks.firstFrame})
 }
 
@@ -270,6 +277,7 @@ func (s *Spool) deleteSegments(acknowledgedCount uint64) error {
 		if err := s.config.Directory.Remove(formatSegmentName(s.segments[0].number)); err != nil {
 			return err
 		}
+		s.recordDeletion(s.segments[0].number)
 		s.setSegments(s.segments[1:])
 		// A power loss must not restore this segment without the next one.
 		if err := s.config.Directory.Sync(); err != nil {

@@ -104,6 +104,8 @@ type fixedIdentityDirectory struct{ spool.Directory }
 
 func (fixedIdentityDirectory) ReadIdentity() (uint64, error) { return 0, nil }
 
+func (fixedIdentityDirectory) ReadModificationTime(string) (int64, error) { return 1, nil }
+
 func TestWriterMatchesTheFixtures(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "spool")
 	directory := fixedIdentityDirectory{spool.SelectDirectory(t.Context(), path)}

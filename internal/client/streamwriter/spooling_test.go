@@ -23,7 +23,7 @@ import (
 const (
 	spoolPath      = "/spool"
 	testSpoolBytes = 256 << 10
-	marksBytes     = 120
+	marksBytes     = 136
 )
 
 func (c *fakeCluster) newSpoolConfig(disk *memoryfilesystem.FileSystem) Config {
@@ -91,8 +91,8 @@ func TestEveryFrameIsStoredOnceAfterACrashAtEachStep(t *testing.T) {
 					c.runUntilStep(disk, frames, [...]int{1 + random.IntN(40), 1 + random.IntN(200), 1 << 30}[restart], false)
 				}
 				c.expectFrames(frames)
-				if files := disk.ListFiles(spoolPath); len(c.acknowledged) != len(frames) || len(files) != 2 || disk.UsedBytes(spoolPath) > 100+marksBytes {
-					t.Errorf("%d frames are acknowledged and the spool has %q, expected all, the marks and one empty segment", len(c.acknowledged), files)
+				if files := disk.ListFiles(spoolPath); len(c.acknowledged) != len(frames) || len(files) != 3 || disk.UsedBytes(spoolPath) > 100+marksBytes {
+					t.Errorf("%d frames are acknowledged and the spool has %q, expected all, the marks, the tombstone and one empty segment", len(c.acknowledged), files)
 				}
 			})
 		}

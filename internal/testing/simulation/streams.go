@@ -32,8 +32,8 @@ const (
 	streamWindowBytes = 64 << 10
 	streamSpoolBytes  = 128 << 10
 	streamSpoolPath   = "/spool"
-	// An empty spool has its marks and one segment.
-	streamSpoolFileCount = 2
+	// An empty spool has its marks, its tombstone and one segment.
+	streamSpoolFileCount = 3
 	frameIDBytes         = 8
 	// maxFrameLatency applies while a single server pauses and another chain works.
 	maxFrameLatency = time.Second

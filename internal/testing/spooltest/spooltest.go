@@ -61,6 +61,9 @@ func (d Directory) Sync() error { return d.FileSystem.SyncDirectory(d.Path) }
 // ReadIdentity implements spool.Directory.
 func (d Directory) ReadIdentity() (uint64, error) { return d.Identity, nil }
 
+// ReadModificationTime implements spool.Directory. A simulated disk has no times.
+func (Directory) ReadModificationTime(string) (int64, error) { return 0, nil }
+
 type file struct{ filesystem.File }
 
 func (f file) WriteAt(data []byte, offset int64) (int, error) {
