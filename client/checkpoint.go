@@ -24,6 +24,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -42,11 +43,14 @@ const (
 	// of its ranking only if all of them are impaired or busy.
 	maxRecordedRequests = 4
 	maxSearchedChains   = 8
+
+	// An upload that must stop abandons a call of its checkpoint's storage that has run for checkpointStallTimeout.
+	checkpointStallTimeout = 50 * time.Millisecond
 )
 
 // WithCheckpoint makes an upload resumable. The upload reads storage to its end, and then
-// appends a line to it before and after each blob. Calls of Write may overlap, and the upload
-// returns only once they have ended. A file opened with os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC survives a reboot.
+// appends a line to it before and after each blob. Calls of Write may overlap. The upload returns only once they have ended,
+// unless its context has ended and a call has stalled for 50 ms. A file opened with os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC survives a reboot.
 //
 // The caller always passes the whole content. A recorded blob is not sent again if the
 // content has the same bytes at its offset, and the cluster can still read it. So a
@@ -81,6 +85,9 @@ func (c *Client) StageObject(ctx context.Context, name string, r io.Reader, chec
 // After loadCheckpoint, it is safe for concurrent use.
 type checkpoint struct {
 	storage io.ReadWriter
+	client  *Client
+	// ctx is that of the caller, not of a task, since an upload that only fails must wait for storage.
+	ctx context.Context
 	// scope is the checksum of the cluster ID and the object's name.
 	scope Checksum
 	// blobs has the last line for each content offset, and offsets has its keys in order.
@@ -97,7 +104,28 @@ type checkpoint struct {
 
 var errCheckpointClosed = errors.New("the upload has returned, so its checkpoint is closed")
 
-// close waits for the running writes to storage, and refuses later ones, since canceled tasks outlive their upload.
+// callStorage runs call on another task, because an io.ReadWriter cannot be interrupted.
+func (c *checkpoint) callStorage(call func() error) error {
+	var hasStarted atomic.Bool
+	var err error
+	ended := c.client.runtime.NewSignal()
+	c.client.runtime.Go(func() {
+		hasStarted.Store(true)
+		err = call()
+		ended.Notify()
+	})
+	for {
+		wasRunning := hasStarted.Load()
+		if ended.Wait(context.Background(), checkpointStallTimeout) {
+			return err
+		}
+		if cause := c.client.findStopCause(c.ctx); cause != nil && wasRunning {
+			return newExpiryError(cause, protocol.Errorf(ErrUnavailable, "the checkpoint's storage has stalled"))
+		}
+	}
+}
+
+// close waits for the running calls of writeLine, and refuses later ones, since canceled tasks outlive their upload.
 // A blob whose receipt is refused still has its requestLine.
 func (c *checkpoint) close() {
 	c.isClosed.Store(true)
@@ -131,13 +159,18 @@ func (u *upload) loadCheckpoint(ctx context.Context) error {
 	if c.storage == nil {
 		return nil
 	}
+	c.client, c.ctx = u.client, ctx
 	c.writeEnded = u.client.runtime.NewSignal()
 	clusterID, err := u.client.ClusterID(ctx)
 	if err != nil {
 		return err
 	}
 	c.scope = checksum.Compute(codec.AppendString(codec.AppendString(nil, clusterID), u.name))
-	lines, err := io.ReadAll(c.storage)
+	var lines []byte
+	err = c.callStorage(func() (err error) {
+		lines, err = io.ReadAll(c.storage)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("read the checkpoint of object %q: %w", u.name, err)
 	}
@@ -170,7 +203,8 @@ func (c *checkpoint) writeLine(kind byte, blob recordedBlob, body []byte) error 
 		return errCheckpointClosed
 	}
 	encoded := slices.Concat(codec.AppendVarint([]byte{kind}, blob.contentOffset), blob.key[:], blob.tag[:], body)
-	if err := writeAll(c.storage, fmt.Appendf(nil, "\n%x\n", codec.AppendUint64(encoded, uint64(c.scope.Extend(encoded))))); err != nil {
+	line := fmt.Appendf(nil, "\n%x\n", codec.AppendUint64(encoded, uint64(c.scope.Extend(encoded))))
+	if err := c.callStorage(func() error { return writeAll(c.storage, line) }); err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)
 	}
 	return nil

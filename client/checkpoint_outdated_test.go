@@ -130,3 +130,48 @@ func TestFailedUploadWritesNoCheckpointAfterItsReturn(t *testing.T) {
 		})
 	}
 }
+
+// stalledCheckpoint calls onStall in the call with stalledIndex, which then takes a minute. Index 0 is the read.
+type stalledCheckpoint struct {
+	runtime                 platform.Runtime
+	callCount, stalledIndex int
+	onStall                 func()
+}
+
+func (s *stalledCheckpoint) Write(line []byte) (int, error) {
+	if s.callCount++; s.callCount-1 == s.stalledIndex {
+		s.onStall()
+		platform.Sleep(s.runtime, time.Minute)
+	}
+	return len(line), nil
+}
+
+func (s *stalledCheckpoint) Read([]byte) (int, error) {
+	_, _ = s.Write(nil)
+	return 0, io.EOF
+}
+
+func TestCanceledUploadDoesNotWaitForAStalledCheckpoint(t *testing.T) {
+	for stalledIndex, name := range []string{"read", "request", "receipt"} {
+		t.Run(name, func(t *testing.T) {
+			runMock(t, 1, func(_ *mockCluster, c *Client) {
+				c.objectLayout.InlineBytes, c.objectLayout.BlobBytes = 10, 100
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				var cancelTime time.Time
+				checkpoint := &stalledCheckpoint{runtime: c.runtime, stalledIndex: stalledIndex, onStall: func() {
+					cancelTime = c.runtime.Now()
+					cancel()
+				}}
+				_, err := c.PutObject(ctx, "object", bytes.NewReader(make([]byte, 100)), WithCheckpoint(checkpoint))
+				if delay := c.runtime.Now().Sub(cancelTime); !errors.Is(err, context.Canceled) || delay > 100*time.Millisecond {
+					t.Errorf("PutObject: error=%v delay=%v, expected the cancellation within 100 ms", err, delay)
+				}
+				platform.Sleep(c.runtime, 2*time.Minute)
+				if checkpoint.callCount != stalledIndex+1 {
+					t.Errorf("callCount = %d, expected none after the stalled one with index %d", checkpoint.callCount, stalledIndex)
+				}
+			})
+		})
+	}
+}

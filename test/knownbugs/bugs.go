@@ -65,7 +65,6 @@ var openBugs = []bug{
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "stream-5", script: "stream_s3fs_walk_of_paused_server_is_empty", isSlow: true, needs: "s3fs"},
 	{id: "outage-1", unreproduced: "this is the cost of a bounded search, and TestAppendFindsTheOnlyChainThatReturns measures it"},
-	{id: "link-3", script: "link_stalled_checkpoint_exceeds_deadline", isDeterministic: true, isSlow: true, needs: "modules"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "connector-1", script: "connector_unsynced_file_is_named_empty", needs: "loop"},
 	{id: "zarr-1", script: "python_s3_resumed_writer_reads_zeros", isSlow: true, needs: "s3fs"},
