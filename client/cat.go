@@ -18,6 +18,10 @@ const (
 	catMemoryBlobs = 1 << 18
 	// lowMemoryBlobs replaces catMemoryBlobs with LowMemory.
 	lowMemoryBlobs = 1 << 14
+	// A Position keeps up to catPositionWriters stream writers, in about 100 bytes of JSON each. With
+	// LowMemory it keeps lowMemoryPositionWriters, which are compressed to about 15 KB of a gateway's URL.
+	catPositionWriters       = 1 << 13
+	lowMemoryPositionWriters = 1 << 9
 )
 
 // Blob is the data of one Append or Write, or one frame of a Stream.
@@ -58,8 +62,8 @@ type catOptions struct {
 	reportOmission func(error)
 	// These are set by ReuseData and SplitFrames.
 	reusesData, splitsFrames bool
-	// memoryBlobs and depth are catMemoryBlobs and catDepth, or less.
-	memoryBlobs, depth int
+	// memoryBlobs, depth and positionWriters are catMemoryBlobs, catDepth and catPositionWriters, or less.
+	memoryBlobs, depth, positionWriters int
 	// heldFrameBytes is maxHeldFrameBytes, or less.
 	heldFrameBytes uint64
 	// A held frame moves to a temporary file beyond heldMemoryBytes.
@@ -88,7 +92,8 @@ func AppendedBetween(since, until time.Time) CatOption {
 }
 
 // ResumeFrom omits the blobs and frames that position has now, and their duplicates. Cat lists
-// those blobs again, but not those frames. A nil position is the start.
+// those blobs again, but not those frames, unless position has had over 8,192 stream writers, or 512 with LowMemory.
+// It then fails with ErrDataLost if a processed part of the earlier ones is lost. A nil position is the start.
 func ResumeFrom(position *Position) CatOption {
 	start := cmp.Or(position, &Position{}).encode()
 	return func(o *catOptions) { o.start = start }
@@ -112,6 +117,7 @@ func SplitFrames() CatOption { return func(o *catOptions) { o.splitsFrames = tru
 func LowMemory() CatOption {
 	return func(o *catOptions) {
 		o.memoryBlobs = lowMemoryBlobs
+		o.positionWriters = lowMemoryPositionWriters
 		o.depth = 1
 		o.heldFrameBytes = 0
 	}
@@ -154,7 +160,7 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	settings := catOptions{memoryBlobs: catMemoryBlobs, heldFrameBytes: maxHeldFrameBytes, reportOmission: func(error) {}}
+	settings := catOptions{memoryBlobs: catMemoryBlobs, positionWriters: catPositionWriters, heldFrameBytes: maxHeldFrameBytes, reportOmission: func(error) {}}
 	// The held frame and the batches in flight each get half of the client's share.
 	halfBytes := resources.ReadLimits().LimitClientBytes(2*maxHeldFrameBytes) / 2
 	settings.heldMemoryBytes = halfBytes

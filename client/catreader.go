@@ -57,6 +57,7 @@ type prefixReader struct {
 func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOptions, emit func(Blob) error) error {
 	r := &prefixReader{client: c, settings: settings, assembler: assembly.NewAssembler(settings.start.Writers), output: c.newCatOutput(ctx, settings, emit)}
 	r.signal = r.output.batches.signal
+	r.assembler.WriterLimit = settings.positionWriters
 	defer r.output.close()
 	defer r.closeAssembler()
 	if settings.acceptsLoss {
@@ -102,12 +103,26 @@ func (r *prefixReader) prepareScans(ctx context.Context, prefix string) error {
 		return err
 	}
 	r.merger = ordering.NewMerger(r.settings.memoryBlobs)
-	if err := r.scanner.restorePosition(ctx, r.merger, &r.settings.start); err != nil {
+	err := r.scanner.restorePosition(ctx, r.merger, &r.settings.start)
+	if err == nil {
+		err = r.recallWriters(ctx)
+	}
+	if err != nil {
 		r.merger.Close()
 		return err
 	}
 	r.merger.OnCopy = r.addCopy
 	return nil
+}
+
+// recallWriters precedes the first scan, when the scanned chunks are those of the position.
+func (r *prefixReader) recallWriters(ctx context.Context) error {
+	return r.assembler.RecallWriters(r.settings.memoryBlobs, func(visit func(record.RequestID)) error {
+		return r.scanner.listScannedChunks(ctx, r.scanner.listWholeSpans(), true, func(part ordering.Record) error {
+			visit(part.Request)
+			return nil
+		})
+	})
 }
 
 func (r *prefixReader) readNextScan(ctx context.Context) error {

@@ -18,13 +18,15 @@ const (
 	// A position has blobPositionVersion, which every release reads, until it has a frame.
 	blobPositionVersion   = 1
 	streamPositionVersion = 2
+	// With forgetfulPositionVersion it lacks the numbers of some stream writers. v0.6 refuses that.
+	forgetfulPositionVersion = 3
 	// assumedPartBytes stands for the size of the parts that a resumed scanner does not list again.
 	assumedPartBytes = 1 << 10
 )
 
 // Position is the set of a prefix's blobs and frames that a reader has processed. No single offset or time
 // could describe it: a blob may appear in any chain, in an old hole, or with an earlier time.
-// Its JSON has one range for each file, one more for each hole, each stream writer's numbers, and up to 3 KB for the last blobs.
+// Its JSON has one range for each file, one more for each hole, the numbers of the recent stream writers, and up to 3 KB for the last blobs.
 // The zero value is the start of a stream. It is not safe for concurrent use.
 type Position struct {
 	// files has ranges in any order.
@@ -87,13 +89,18 @@ type encodedPosition struct {
 	Files     map[string]rangeset.Set   `json:"files"`
 	BlobSpans map[string]rangeset.Range `json:"blob_spans,omitempty"`
 	Writers   assembly.Progress         `json:"writers,omitzero"`
+	// ForgottenPartCount is that of Writers.
+	ForgottenPartCount uint64 `json:"forgotten_part_count,omitempty"`
 	// RecentBlobs has a shortDigest of each. v0.6 ignores it, so it needs no version.
 	RecentBlobs []byte `json:"recent_blobs,omitempty"`
 }
 
 func selectPositionVersion(writers assembly.Progress) int {
-	if writers.IsZero() {
+	switch {
+	case writers.IsZero():
 		return blobPositionVersion
+	case writers.ForgottenPartCount > 0:
+		return forgetfulPositionVersion
 	}
 	return streamPositionVersion
 }
@@ -105,7 +112,7 @@ func (p Position) encode() encodedPosition {
 		matched.files[file] = slices.Clone(ranges)
 	}
 	matched.matchCopies()
-	return encodedPosition{selectPositionVersion(p.writers), matched.collectRanges(), matched.blobSpans, p.writers.Clone(), p.encodeRecentBlobs()}
+	return encodedPosition{selectPositionVersion(p.writers), matched.collectRanges(), matched.blobSpans, p.writers.Clone(), p.writers.ForgottenPartCount, p.encodeRecentBlobs()}
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -123,6 +130,7 @@ func (p *Position) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &encoded); err != nil {
 		return protocol.Errorf(ErrInvalidArgument, "decode position: %v", err)
 	}
+	encoded.Writers.ForgottenPartCount = encoded.ForgottenPartCount
 	if expected := selectPositionVersion(encoded.Writers); encoded.Version != expected {
 		return protocol.Errorf(ErrInvalidArgument, "position has version %d, expected %d", encoded.Version, expected)
 	}
@@ -161,7 +169,7 @@ func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Me
 	if s.acceptsLoss {
 		lostBlobs = collectDigests(start.RecentBlobs)
 	}
-	err := s.listScannedBlobs(ctx, start.BlobSpans, func(r ordering.Record) error {
+	err := s.listScannedChunks(ctx, start.BlobSpans, false, func(r ordering.Record) error {
 		if len(lostBlobs) > 0 {
 			delete(lostBlobs, computeBlobDigest(r.Identity()))
 		}

@@ -220,18 +220,23 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 // listEarlierScans lists everything again. That takes a blob that became visible a whole
 // deduplication window after its successor.
 func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.Merger) error {
-	spans := map[string]rangeset.Range{}
-	for file := range s.scanned {
-		spans[file] = rangeset.Range{End: math.MaxUint64}
-	}
-	return s.listScannedBlobs(ctx, spans, func(r ordering.Record) error {
+	return s.listScannedChunks(ctx, s.listWholeSpans(), false, func(r ordering.Record) error {
 		merger.MarkEarlier(r)
 		return nil
 	})
 }
 
-// listScannedBlobs calls consume, one call at a time, for the chunks of s.scanned in spans that are no parts of a stream.
-func (s *prefixScanner) listScannedBlobs(ctx context.Context, spans map[string]rangeset.Range, consume func(ordering.Record) error) (err error) {
+func (s *prefixScanner) listWholeSpans() map[string]rangeset.Range {
+	spans := map[string]rangeset.Range{}
+	for file := range s.scanned {
+		spans[file] = rangeset.Range{End: math.MaxUint64}
+	}
+	return spans
+}
+
+// listScannedChunks calls consume, one call at a time, for the chunks of s.scanned in spans: if selectsParts
+// for the parts of streams, and else for the others.
+func (s *prefixScanner) listScannedChunks(ctx context.Context, spans map[string]rangeset.Range, selectsParts bool, consume func(ordering.Record) error) (err error) {
 	var parts []fileRange
 	for _, file := range slices.Sorted(maps.Keys(spans)) {
 		if parts, err = appendFileRanges(parts, file, s.scanned[file].ranges.Bridge(math.MaxUint64).Intersect(rangeset.Set{spans[file]})); err != nil {
@@ -239,7 +244,7 @@ func (s *prefixScanner) listScannedBlobs(ctx context.Context, spans map[string]r
 		}
 	}
 	return s.listRecords(ctx, parts, func(r ordering.Record) error {
-		if s.hasScanned(&r) && !r.IsPart() {
+		if s.hasScanned(&r) && r.IsPart() == selectsParts {
 			return consume(r)
 		}
 		return nil

@@ -7,4 +7,4 @@
   Writers are retired only when every frame is emitted and none is deferred, which makes their lineage unnecessary. The same four reads then peaked at 340 MiB, in one run.
 - **Test:** `TestRetiredWritersTakeNoMemoryAndRepeatNothing`.
 - **Cost:** The read-ahead drains once per 1,024 writers. A late copy is compared with the last 16,384 parts of all writers, not of each.
-- **Not fixed:** A position still has an entry for each writer, also in the memory of an HTTP follower. To forget one, a resumed reader would have to list its parts again, as it does for blobs.
+- **Later:** A position [forgets old writers](../forgetting-writers.md) too.

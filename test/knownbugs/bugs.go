@@ -74,7 +74,6 @@ var openBugs = []bug{
 	{id: "growth-1", script: "growth_many_long_names_kill_servers", isSlow: true, needs: "modules"},
 	{id: "growth-2", script: "growth_scrubbers_of_many_disks_exhaust_memory", isSlow: true, needs: "modules"},
 	{id: "growth-3", script: "growth_http_read_fills_server_disk", isSlow: true, needs: "modules tmpfs"},
-	{id: "growth-4", script: "growth_http_position_is_not_resumable", isSlow: true, needs: "modules"},
 	{id: "growth-5", script: "clients_sync_many_files_exceeds_memory_limit", isSlow: true},
 	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
 	{id: "offsite-2", script: "user_status_advises_waiver_before_restore", isSlow: true},

@@ -43,6 +43,9 @@ type Group struct {
 	Index uint64
 	// predecessors are those of the group's writer.
 	predecessors *lineage
+	// forgottenCopies are like Copies, of the parts that RecallWriters has found.
+	forgottenCopies []ordering.Record
+	writerLimit     int
 }
 
 // lineage lists the last part of a writer, and those of its predecessors.
@@ -84,6 +87,7 @@ type writer struct {
 	next, missing uint64
 	waiting       map[uint64]*waitingPart
 	progress      writerProgress
+	forgottenEnd  uint64
 	// receiptCount is the highest that a part of this writer, or of a successor, states.
 	receiptCount uint64
 	// successors wait for the part of this writer that they name.
@@ -110,6 +114,8 @@ type Assembler struct {
 	SkipsLostParts bool
 	// OnOmission, unless nil, is told of each omission by TakeGroup.
 	OnOmission func(error)
+	// WriterLimit, unless zero, bounds the writers of a Progress that gets the groups.
+	WriterLimit int
 
 	writers map[record.Digest]*writer
 	// ordered has the writers in the order of their discovery, and ready those that may have a group.
@@ -123,6 +129,9 @@ type Assembler struct {
 	// retired is nil, or has the next sequence of writers that were unloaded. That left keptCount writers.
 	retired   *spill.Map
 	keptCount int
+	// forgotten is nil, or has the results of findForgottenEnd.
+	forgotten       *spill.Map
+	forgottenCopies []ordering.Record
 	// isOrphanCheckDue is true from EndScan until releaseOrphan has found none to release.
 	isOrphanCheckDue bool
 	// groupCount and copyCount only grow.
@@ -141,7 +150,8 @@ func (a *Assembler) loadWriter(id record.Digest) *writer {
 		if progress := a.progress.writers[id]; progress != nil {
 			w.progress = *progress
 		}
-		w.moveTo(a.findNext(id))
+		w.forgottenEnd = a.findForgottenEnd(id)
+		w.moveTo(max(a.findNext(id), w.forgottenEnd))
 		a.writers[id] = w
 		a.ordered = append(a.ordered, w)
 	}
@@ -182,6 +192,10 @@ func (a *Assembler) Add(r ordering.Record) error {
 		return err
 	}
 	w.receiptCount = max(w.receiptCount, layout.ReceiptCount)
+	if sequence < w.forgottenEnd {
+		a.forgottenCopies = append(a.forgottenCopies, r)
+		return nil
+	}
 	if sequence < w.next || w.waiting[sequence] != nil || w.progress.hasPart(sequence) {
 		a.copies = append(a.copies, r)
 		a.copyCount++
@@ -274,9 +288,9 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 	}
 	group := &Group{
 		Layout: w.waiting[w.missing-1].layout, Processed: w.progress.Frames[w.next], Copies: a.copies, Omitted: a.omitted,
-		Index: a.groupCount, predecessors: w.predecessors,
+		Index: a.groupCount, predecessors: w.predecessors, forgottenCopies: a.forgottenCopies, writerLimit: a.WriterLimit,
 	}
-	a.copies, a.omitted = nil, nil
+	a.copies, a.omitted, a.forgottenCopies = nil, nil, nil
 	a.groupCount++
 	for sequence := w.next; sequence < w.missing; sequence++ {
 		group.Parts = append(group.Parts, w.waiting[sequence].Record)

@@ -15,7 +15,13 @@ import (
 // Progress is the set of frames that a reader has processed. For a reader that skips none, it is
 // each writer's next number. The zero value is empty.
 type Progress struct {
+	// ForgottenPartCount parts are processed, and in no entry of writers. The JSON lacks it.
+	ForgottenPartCount uint64
+
 	writers map[record.Digest]*writerProgress
+	// lastUse is the highest of writers. At the last forgetWriters, pinnedCount of them had to stay.
+	lastUse     uint64
+	pinnedCount int
 }
 
 type writerProgress struct {
@@ -23,6 +29,10 @@ type writerProgress struct {
 	Parts rangeset.Set `json:"parts"`
 	// Frames has, for other parts, the indexes of the processed frames.
 	Frames map[uint64]rangeset.Set `json:"frames,omitempty"`
+	// HasOmission is true if some of Parts were skipped, and so may have no chunk.
+	HasOmission bool `json:"has_omission,omitempty"`
+	// LastUse orders the writers by their last processed frames. v0.6 ignores both fields.
+	LastUse uint64 `json:"last_use,omitempty"`
 }
 
 func (w *writerProgress) hasPart(sequence uint64) bool {
@@ -42,6 +52,10 @@ func extendSet(set rangeset.Set, r rangeset.Range) rangeset.Set {
 func (p *Progress) Add(group *Group, frameIndex uint64, release func(*ordering.Record)) {
 	first := group.Parts[0].Request
 	w := p.loadWriter(first.Writer)
+	if w.LastUse == 0 || w.LastUse < p.lastUse {
+		p.lastUse++
+		w.LastUse = p.lastUse
+	}
 	if frameCount := group.Layout.CountFrames(); frameCount > 1 && !w.hasPart(first.Sequence) {
 		if w.Frames == nil {
 			w.Frames = map[uint64]rangeset.Set{}
@@ -55,7 +69,7 @@ func (p *Progress) Add(group *Group, frameIndex uint64, release func(*ordering.R
 	}
 	for _, omitted := range group.Omitted {
 		other := p.loadWriter(omitted.Writer)
-		other.Parts = extendSet(other.Parts, omitted.Range)
+		other.Parts, other.HasOmission = extendSet(other.Parts, omitted.Range), true
 	}
 	w.Parts = extendSet(w.Parts, rangeset.Range{Start: first.Sequence, End: first.Sequence + uint64(len(group.Parts))})
 	for _, r := range slices.Concat(group.Parts, group.Copies) {
@@ -63,6 +77,10 @@ func (p *Progress) Add(group *Group, frameIndex uint64, release func(*ordering.R
 			release(&r)
 		}
 	}
+	for index := range group.forgottenCopies {
+		release(&group.forgottenCopies[index])
+	}
+	p.forgetWriters(group.writerLimit)
 }
 
 func (p *Progress) loadWriter(id record.Digest) *writerProgress {
@@ -80,13 +98,14 @@ func (p Progress) IsZero() bool { return len(p.writers) == 0 }
 
 // Clone returns a copy that shares no memory with p.
 func (p Progress) Clone() Progress {
-	clone := Progress{writers: map[record.Digest]*writerProgress{}}
+	clone := p
+	clone.writers = map[record.Digest]*writerProgress{}
 	for id, w := range p.writers {
 		frames := maps.Clone(w.Frames)
 		for sequence, indexes := range frames {
 			frames[sequence] = slices.Clone(indexes)
 		}
-		clone.writers[id] = &writerProgress{slices.Clone(w.Parts), frames}
+		clone.writers[id] = &writerProgress{slices.Clone(w.Parts), frames, w.HasOmission, w.LastUse}
 	}
 	return clone
 }
@@ -106,7 +125,7 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &encoded); err != nil {
 		return err
 	}
-	p.writers = map[record.Digest]*writerProgress{}
+	*p = Progress{writers: map[record.Digest]*writerProgress{}}
 	for text, w := range encoded {
 		id, err := hex.DecodeString(text)
 		if err != nil || len(id) != len(record.Digest{}) {
@@ -117,6 +136,7 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 			w.Frames[sequence] = rangeset.Collect(indexes)
 		}
 		p.writers[record.Digest(id)] = &w
+		p.lastUse = max(p.lastUse, w.LastUse)
 	}
 	return nil
 }

@@ -49,16 +49,20 @@ func (a *Assembler) findNext(id record.Digest) uint64 {
 }
 
 func (a *Assembler) checkRetired() error {
-	if a.retired == nil {
-		return nil
+	for _, writers := range []*spill.Map{a.retired, a.forgotten} {
+		if writers != nil && writers.Err() != nil {
+			return writers.Err()
+		}
 	}
-	return a.retired.Err()
+	return nil
 }
 
-// Close deletes the temporary file. Later calls of Add have no defined result.
+// Close deletes the temporary files. Later calls of Add have no defined result.
 func (a *Assembler) Close() {
-	if a.retired != nil {
-		a.retired.Close()
-		a.retired = nil
+	for _, writers := range []*spill.Map{a.retired, a.forgotten} {
+		if writers != nil {
+			writers.Close()
+		}
 	}
+	a.retired, a.forgotten = nil, nil
 }
