@@ -51,6 +51,7 @@ The first start rewrites the identity, so only that one takes a truncation for t
 
 Blocking as at `--spool-size` would be simplest, but the manual promises `no space`. So the writer waits while parts get receipts, and fails after a timeout without one. If only the
 newest segment is left, and no new one fits, it is truncated once the marks say that its frames are acknowledged. A segment of v0.6 may have no marks, so its header is overwritten with the position first.
+If the disk fills inside a frame, [its pieces move](bugs/clients-small-spool-disk-ends-stream.md) over the acknowledged frames.
 
 ## Cost
 
@@ -67,4 +68,3 @@ Three alternating runs on a loaded, shared machine whose disk syncs quickly, so 
 - An I/O error of a read fails the stream, and gives up nothing, since it may be transient.
 - An invalid header in a segment of v0.6 still fails the start, since the later parts have no numbers. In its last sync, it still passes for a torn end.
 - The marks are overwritten in place. A copy-on-write filesystem that is completely full may refuse that. That was not tested.
-- If the disk fills inside a frame, and has less room than one segment and that frame, the run ends with `no space`. It frees the segment, so the next run continues.

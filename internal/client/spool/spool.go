@@ -82,6 +82,8 @@ type Spool struct {
 	// file is the newest segment, unless that is an earlier writer's.
 	file      File
 	sizeBytes int64
+	// openFrameOffset is that of the first piece of a frame that is not whole.
+	openFrameOffset int64
 	// syncError is the first failure of a sync, whose repetition would succeed without the bytes.
 	syncError error
 	// end follows the last whole frame, and nextPart the last part.
@@ -131,6 +133,9 @@ func (s *Spool) Append(entry *Entry, payload []byte) error {
 		if err := s.startSegment(); err != nil {
 			return err
 		}
+	}
+	if !s.hasOpenFrame() {
+		s.openFrameOffset = s.sizeBytes
 	}
 	entry.Frame = s.nextPart.NextFrame
 	header := entry.encodeHeader(s.segments[len(s.segments)-1].number, s.sizeBytes)
@@ -226,6 +231,11 @@ func publishFile(directory Directory, name string, content []byte) (File, error)
 func (s *Spool) Trim(acknowledgedCount uint64, includesNewest, isFinal bool) error {
 	if err := s.deleteSegments(acknowledgedCount); err != nil || len(s.segments) == 0 || acknowledgedCount < s.end.NextFrame {
 		return err
+	}
+	if includesNewest && !isFinal && s.hasOpenFrame() && s.segments[0].start.NextFrame < s.end.NextFrame {
+		// Unlike another full disk, that of a copy-on-write filesystem must not be retried after half of the move.
+		s.syncError = cmp.Or(s.syncError, s.moveOpenFrame())
+		return s.syncError
 	}
 	isEmpty := s.segments[0].start.NextFrame == s.end.NextFrame && !s.hasOpenFrame()
 	isFull := s.file == nil || s.sizeBytes >= s.config.SegmentBytes

@@ -13,6 +13,8 @@ import (
 const (
 	// maxPackedPartBytes bounds a part of several frames. A part of that size costs what its bytes cost.
 	maxPackedPartBytes = 1 << 20
+	// maxPackedFrames bounds the acknowledgments of a part, which take about 400 bytes each outside of the window.
+	maxPackedFrames = record.MaxPartFrames / 8
 	// minWindowParts of the largest size fit into a window, so that a piece of a frame has at least record.MinPieceBytes.
 	minWindowParts = 8
 	// minPackedFrames of the largest size fit into a part of several frames.
@@ -92,7 +94,7 @@ func (p *packer) isOpen() bool { return p.storage != nil }
 
 // addFrame copies frame, and reports whether it had room.
 func (p *packer) addFrame(frame []byte) bool {
-	if !p.isOpen() || len(frame) > len(p.storage.Bytes)-p.usedBytes || p.frameCount == min(len(p.storage.Bytes)/checksumBytes+1, record.MaxPartFrames) {
+	if !p.isOpen() || len(frame) > len(p.storage.Bytes)-p.usedBytes || p.frameCount == min(len(p.storage.Bytes)/checksumBytes+1, maxPackedFrames) {
 		return false
 	}
 	switch last := len(p.runs) - 1; {

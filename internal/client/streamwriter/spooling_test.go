@@ -213,6 +213,27 @@ func TestFullDiskDrainsWhileFramesArrive(t *testing.T) {
 	}
 }
 
+// TestDiskThatFillsInsideAFrameDrains has room for less than a segment and a frame, and loses power at each operation.
+func TestDiskThatFillsInsideAFrameDrains(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	var frames [][]byte
+	for _, sizeBytes := range []int{1, 13_000, 12_000, 3000, 13_000} {
+		frames = append(frames, make([]byte, sizeBytes))
+		_, _ = rand.NewChaCha8([32]byte{byte(len(frames))}).Read(frames[len(frames)-1])
+	}
+	for step, isStopped := 1, true; isStopped && !t.Failed(); step++ {
+		synctest.Test(t, func(t *testing.T) {
+			c, disk := newFakeCluster(t), memoryfilesystem.New()
+			disk.SetCapacity(spoolPath, 20_000)
+			isStopped = c.runUntilStep(disk, frames, step, false)
+			disk.Crash(random)
+			disk.Restart()
+			c.runUntilStep(disk, frames, 1<<30, false)
+			c.expectFrames(frames)
+		})
+	}
+}
+
 func TestBacklogOfASpoolStaysWithinTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, disk := newFakeCluster(t), memoryfilesystem.New()

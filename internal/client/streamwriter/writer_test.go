@@ -383,3 +383,21 @@ func TestLargeFramesAreCopiedByManyTasks(t *testing.T) {
 	requireSuccess(t, w.Close())
 	c.expectFrames(frames)
 }
+
+func TestAcknowledgmentsOfTinyFramesComeInBoundedBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.beforeStore = delayRandomly
+		config, largestCount := c.newConfig(), 0
+		config.WindowBytes = 8 << 20
+		config.Acknowledge = func(frames []Acknowledgment) error {
+			largestCount = max(largestCount, len(frames))
+			return nil
+		}
+		w := c.openWriter(t.Context(), config)
+		requireSuccess(t, writeFrames(w, slices.Repeat([][]byte{{1}}, 100_000)), w.Close())
+		if largestCount != 8192 {
+			t.Errorf("the largest batch has %d frames, expected 8192", largestCount)
+		}
+	})
+}
