@@ -74,6 +74,9 @@ type catOutput struct {
 	// deferred has the groups that depend on one of lostParts, in any order.
 	lostParts []lostPart
 	deferred  []*assembly.Group
+	// If deferredPartCount has grown too large, isLossFinal: such groups are dropped, and the read ends with a loss.
+	deferredPartCount int
+	isLossFinal       bool
 	// maySkipPart is nil without AllowIncomplete. skipped has the groups that it has let go, until their last part is passed.
 	maySkipPart func(record.RequestID) bool
 	skipped     map[*assembly.Group]error
@@ -115,7 +118,7 @@ func (o *catOutput) addGroup(group *assembly.Group) error {
 		return o.client.checkDelivery(o.batches.ctx)
 	}
 	if o.findLoss(group) != nil {
-		o.deferred = append(o.deferred, group)
+		o.deferGroup(group)
 		return o.client.checkDelivery(o.batches.ctx)
 	}
 	if o.maySkipPart != nil && o.settings.splitsFrames && !o.isHeld(group) {

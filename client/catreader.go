@@ -57,7 +57,7 @@ type prefixReader struct {
 func (c *Client) readPrefix(ctx context.Context, prefix string, settings *catOptions, emit func(Blob) error) error {
 	r := &prefixReader{client: c, settings: settings, assembler: assembly.NewAssembler(settings.start.Writers), output: c.newCatOutput(ctx, settings, emit)}
 	r.signal = r.output.batches.signal
-	r.assembler.WriterLimit = settings.positionWriters
+	r.assembler.WriterLimit, r.assembler.MemoryLimit = settings.positionWriters, settings.memoryBlobs
 	defer r.output.close()
 	defer r.closeAssembler()
 	if settings.acceptsLoss {
@@ -204,6 +204,9 @@ func (r *prefixReader) emitFrames() error {
 			return err
 		}
 		if err := r.output.addGroup(group); err != nil {
+			return err
+		}
+		if err := r.output.limitDeferred(); err != nil {
 			return err
 		}
 	}

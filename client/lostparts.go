@@ -133,18 +133,37 @@ func (o *catOutput) deferRecord(r *fetchedRecord, loss error) error {
 	}
 	o.frame = o.frame[:0]
 	if r.remainingBytes == 0 {
-		o.deferred = append(o.deferred, r.group)
+		o.deferGroup(r.group)
 	}
 	return nil
 }
 
+func (o *catOutput) deferGroup(group *assembly.Group) {
+	if !o.isLossFinal {
+		o.deferred = append(o.deferred, group)
+		o.deferredPartCount += len(group.Parts)
+	}
+}
+
+// limitDeferred bounds the memory for the deferred groups. Once they are too many, it searches for copies a last time.
+func (o *catOutput) limitDeferred() error {
+	if o.deferredPartCount <= o.settings.memoryBlobs {
+		return nil
+	}
+	err := o.retryLostParts()
+	if o.deferredPartCount > o.settings.memoryBlobs/2 {
+		o.deferred, o.deferredPartCount, o.isLossFinal = nil, 0, true
+	}
+	return err
+}
+
 // retryLostParts searches for copies again, and emits the deferred frames that have become readable.
 func (o *catOutput) retryLostParts() error {
-	if err := o.flush(); err != nil {
+	if err := o.flush(); err != nil || o.isLossFinal {
 		return err
 	}
 	earlier, groups := o.lostParts, o.deferred
-	o.lostParts, o.deferred = nil, nil
+	o.lostParts, o.deferred, o.deferredPartCount = nil, nil, 0
 	slices.SortFunc(groups, func(a, b *assembly.Group) int { return cmp.Compare(a.Index, b.Index) })
 	for _, group := range groups {
 		if err := o.addGroup(group); err != nil {
@@ -169,6 +188,9 @@ func (o *catOutput) findLostPart(request record.RequestID) (index int) {
 func (f *follower) checkLostParts() error {
 	if len(f.output.lostParts) == 0 {
 		return nil
+	}
+	if f.output.isLossFinal {
+		return cmp.Or(f.output.flush(), f.output.lostParts[0].loss)
 	}
 	now, timeout := f.client.runtime.Now(), f.client.timeout
 	f.mutex.Lock()

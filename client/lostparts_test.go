@@ -245,3 +245,31 @@ func TestFollowerWaitsForACopyOfALostPart(t *testing.T) {
 		})
 	}
 }
+
+// TestFramesBehindALostPartAreNotKept requires the other writer's frame, and then the loss, also if the part has become readable too late.
+func TestFramesBehindALostPartAreNotKept(t *testing.T) {
+	limitMemory := func(o *catOptions) { o.memoryBlobs, o.depth = 4, 1 }
+	for _, options := range [][]CatOption{{limitMemory}, {limitMemory, Follow()}} {
+		runMock(t, 1, func(m *mockCluster, c *Client) {
+			// They exceed what is fetched ahead.
+			frames := slices.Repeat([]string{strings.Repeat("x", minPieceBytes)}, 40)
+			m.openStream(c, StreamConfig{}).storeFrames(frames...)
+			m.openStream(c, StreamConfig{}).storeFrames("other")
+			storeAgain, position := m.losePart(1), &Position{}
+			var actual []string
+			var lastError error
+			for blob, err := range c.Cat(t.Context(), "camera", options...) {
+				if lastError = err; err != nil || len(actual) > 0 {
+					break
+				}
+				actual = append(actual, string(blob.Data))
+				position.Add(blob)
+				storeAgain()
+			}
+			if !errors.Is(lastError, ErrDataLost) || !slices.Equal(actual, []string{"other"}) {
+				t.Errorf("frames = %.20q, %v; expected the other writer's and data lost", actual, lastError)
+			}
+			m.expectFrames(c, position, frames, limitMemory)
+		})
+	}
+}

@@ -86,6 +86,7 @@ type writer struct {
 	id            record.Digest
 	next, missing uint64
 	waiting       map[uint64]*waitingPart
+	backlog       *backlog
 	progress      writerProgress
 	forgottenEnd  uint64
 	// receiptCount is the highest that a part of this writer, or of a successor, states.
@@ -116,6 +117,8 @@ type Assembler struct {
 	OnOmission func(error)
 	// WriterLimit, unless zero, bounds the writers of a Progress that gets the groups.
 	WriterLimit int
+	// Beyond MemoryLimit waiting parts, unless that is zero, further ones are in a temporary file.
+	MemoryLimit int
 
 	writers map[record.Digest]*writer
 	// ordered has the writers in the order of their discovery, and ready those that may have a group.
@@ -129,6 +132,9 @@ type Assembler struct {
 	// retired is nil, or has the next sequence of writers that were unloaded. That left keptCount writers.
 	retired   *spill.Map
 	keptCount int
+	// spilled is nil, or has the parts of the backlogCount backlogs so far.
+	spilled      *spill.Table[ordering.Record]
+	backlogCount uint64
 	// forgotten is nil, or has the results of findForgottenEnd.
 	forgotten       *spill.Map
 	forgottenCopies []ordering.Record
@@ -182,13 +188,13 @@ func (a *Assembler) HasReceipt(part record.RequestID) bool {
 
 // Add takes a visible part. It fails if an earlier one with that number has other bytes.
 func (a *Assembler) Add(r ordering.Record) error {
-	layout, err := record.DecodePart(&record.Record{Request: r.Request, Length: r.Length, Attributes: []byte(r.Attributes)})
+	part, err := decodePart(r)
 	if err != nil {
 		return protocol.Errorf(protocol.InvalidArgument, "offset %d of file %q may need a later release: %v", r.Offset, r.File, err)
 	}
-	part := &waitingPart{r, layout}
+	layout := part.layout
 	w, sequence := a.loadWriter(r.Request.Writer), r.Request.Sequence
-	if err := a.checkRetired(); err != nil {
+	if err := a.checkFiles(); err != nil {
 		return err
 	}
 	w.receiptCount = max(w.receiptCount, layout.ReceiptCount)
@@ -196,7 +202,7 @@ func (a *Assembler) Add(r ordering.Record) error {
 		a.forgottenCopies = append(a.forgottenCopies, r)
 		return nil
 	}
-	if sequence < w.next || w.waiting[sequence] != nil || w.progress.hasPart(sequence) {
+	if sequence < w.next || w.findPart(sequence) != nil || w.progress.hasPart(sequence) {
 		a.copies = append(a.copies, r)
 		a.copyCount++
 		return a.compareCopy(w, part)
@@ -208,8 +214,7 @@ func (a *Assembler) Add(r ordering.Record) error {
 		predecessor.lastPart = layout.Predecessor.Sequence
 		w.predecessor = layout.Predecessor
 	}
-	w.waiting[sequence] = part
-	a.waitingCount++
+	a.storePart(w, part)
 	a.markReady(w)
 	return nil
 }
@@ -247,7 +252,7 @@ func (a *Assembler) hasGroup(w *writer) bool {
 // completeFrame advances w.missing, and reports whether the parts below it end a frame.
 func (w *writer) completeFrame() bool {
 	for w.missing == w.next || w.waiting[w.missing-1].layout.Continues {
-		if w.waiting[w.missing] == nil {
+		if w.findPart(w.missing) == nil {
 			return false
 		}
 		w.missing++
@@ -274,7 +279,7 @@ func (a *Assembler) TakeGroup() (*Group, error) {
 	for len(a.ready) == 0 && a.releaseOrphan() {
 		a.updateReady()
 	}
-	if err := a.checkRetired(); err != nil || len(a.ready) == 0 {
+	if err := a.checkFiles(); err != nil || len(a.ready) == 0 {
 		return nil, err
 	}
 	w := a.ready[0]
@@ -332,7 +337,7 @@ func (a *Assembler) EndScan() (isSuspected bool, err error) {
 		isSuspected = true
 	}
 	a.isOrphanCheckDue = isSuspected && a.SkipsLostParts
-	return isSuspected, nil
+	return isSuspected, a.checkFiles()
 }
 
 // FindSuspectedPart returns a missing part that had a receipt, or zero. It is lost only if EndScan says so.
@@ -349,7 +354,7 @@ func (a *Assembler) needsProof(w *writer) bool {
 	if w.isBehindPredecessor() {
 		return a.SkipsLostParts && max(w.missing, w.lostEnd+1) <= min(w.receiptCount, math.MaxUint64-1)
 	}
-	return w.lostEnd < w.missing && w.missing <= w.receiptCount && w.waiting[w.missing] == nil
+	return w.lostEnd < w.missing && w.missing <= w.receiptCount && w.findPart(w.missing) == nil
 }
 
 // isBehindPredecessor reports whether w has a whole frame, which only its predecessor can hold back.

@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -16,6 +18,18 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+// spillingSeedCount further seeds of each property test keep nearly all waiting parts in a temporary file.
+const spillingSeedCount = 100
+
+func newTestAssembler(t *testing.T, progress Progress, spills bool) *Assembler {
+	a := NewAssembler(progress.Clone())
+	if spills {
+		a.MemoryLimit = 2
+		t.Cleanup(a.Close)
+	}
+	return a
+}
 
 func newPart(writer byte, sequence uint64, layout record.Part) ordering.Record {
 	length := uint64(1)
@@ -154,7 +168,7 @@ func drawStream(random *rand.Rand, writer byte) (parts []ordering.Record, frames
 
 // TestResumedReadersReturnEachFrameOnce stops each reader at a random frame. The next one finds only the parts that Progress has not released.
 func TestResumedReadersReturnEachFrameOnce(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(300 + spillingSeedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected, actual := map[string][]frameID{}, map[string][]frameID{}
 		var stored []ordering.Record
@@ -171,7 +185,7 @@ func TestResumedReadersReturnEachFrameOnce(t *testing.T) {
 			if err := errors.Join(err, json.Unmarshal(encoded, &progress)); err != nil {
 				t.Fatalf("seed=%d: %v", seed, err)
 			}
-			a := NewAssembler(progress.Clone())
+			a := newTestAssembler(t, progress, seed >= 300)
 			for _, index := range random.Perm(len(stored)) {
 				if err := a.Add(stored[index]); err != nil {
 					t.Fatalf("seed=%d: %v", seed, err)
@@ -206,7 +220,7 @@ func TestResumedReadersReturnEachFrameOnce(t *testing.T) {
 
 // TestResumedReadersSkipExactlyTheFramesOfLostParts stops each reader at a random group, and loses a tenth of the parts.
 func TestResumedReadersSkipExactlyTheFramesOfLostParts(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(300 + spillingSeedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected, actual := map[string][]uint64{}, map[string][]uint64{}
 		var stored []ordering.Record
@@ -231,7 +245,7 @@ func TestResumedReadersSkipExactlyTheFramesOfLostParts(t *testing.T) {
 			stored = slices.DeleteFunc(stored, func(other ordering.Record) bool { return other == *r })
 		}
 		for remainingCount := 0; remainingCount == 0; {
-			a := NewAssembler(progress.Clone())
+			a := newTestAssembler(t, progress, seed >= 300)
 			a.SkipsLostParts = true
 			for _, index := range random.Perm(len(stored)) {
 				if err := a.Add(stored[index]); err != nil {
@@ -323,4 +337,36 @@ func TestRetiredWritersTakeNoMemoryAndRepeatNothing(t *testing.T) {
 		}
 	}
 	expectGroups(parsePart("a1"), 2)
+}
+
+func TestPartsBehindAGapStayWithinTheMemoryLimit(t *testing.T) {
+	const partCount, memoryLimit = 5000, 100
+	a := NewAssembler(Progress{})
+	defer a.Close()
+	a.SkipsLostParts, a.MemoryLimit = true, memoryLimit
+	for sequence := uint64(2); sequence <= partCount; sequence++ {
+		if err := a.Add(newPart('a', sequence, record.Part{ReceiptCount: sequence - 1})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range lossScanCount {
+		_, _ = a.EndScan()
+	}
+	for sequence := uint64(2); sequence <= partCount; sequence++ {
+		group, err := a.TakeGroup()
+		if count := len(a.ordered[0].waiting); group == nil || group.Parts[0] != newPart('a', sequence, group.Layout) || count > memoryLimit {
+			t.Fatalf("group = %+v, %v with %d parts in memory; expected part %d with at most %d", group, err, count, sequence, memoryLimit)
+		}
+	}
+}
+
+func TestFailedTemporaryFileIsNoLostPart(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	a := newTestAssembler(t, Progress{}, true)
+	for _, text := range []string{"a2", "a3", "a4r3", "a1"} {
+		_ = a.Add(parsePart(text))
+	}
+	if _, err := a.TakeGroup(); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error = %v, expected that of the temporary file", err)
+	}
 }

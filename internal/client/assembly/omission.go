@@ -25,7 +25,7 @@ func (r PartRange) DescribeOmission(location string) error {
 // ListOpenGaps returns the first missing part of each writer that has later ones, unless it had a receipt.
 func (a *Assembler) ListOpenGaps() (gaps []record.RequestID) {
 	for _, w := range a.ordered {
-		if len(w.waiting) > 0 && w.missing > w.receiptCount && w.waiting[w.missing] == nil && !w.isBehindPredecessor() {
+		if w.hasWaitingParts() && w.missing > w.receiptCount && w.findPart(w.missing) == nil && !w.isBehindPredecessor() {
 			gaps = append(gaps, record.RequestID{Writer: w.id, Sequence: w.missing})
 		}
 	}
@@ -39,7 +39,7 @@ func (a *Assembler) skipLostFrames(w *writer) {
 	}
 	initial, unreported := w.next, w.next
 	for {
-		first := w.waiting[w.next]
+		first := w.findPart(w.next)
 		var end uint64
 		var isFrameStart bool
 		switch {
@@ -76,6 +76,7 @@ func (w *writer) findGapEnd() uint64 {
 		limit = w.lastPart + 1
 	}
 	limit = w.progress.Parts.Gaps(rangeset.Range{Start: w.missing, End: limit}).ContiguousEnd(w.missing)
+	limit = min(limit, w.findBacklogStart(w.missing+1))
 	// Neither search takes longer than the shorter of the gap and the map.
 	for end := w.missing + 1; end-w.missing <= uint64(len(w.waiting)); end++ {
 		if end >= limit || w.waiting[end] != nil {
@@ -95,7 +96,7 @@ func (a *Assembler) dropParts(w *writer, end uint64) {
 	if w.omittedStart == 0 {
 		w.omittedStart = w.next
 	}
-	for sequence := w.next; sequence < end && w.waiting[sequence] != nil; sequence++ {
+	for sequence := w.next; sequence < end && w.findPart(sequence) != nil; sequence++ {
 		a.copies = append(a.copies, w.waiting[sequence].Record)
 		a.waitingCount--
 		delete(w.waiting, sequence)
@@ -108,7 +109,7 @@ func (a *Assembler) reportOmission(w *writer, parts rangeset.Range) {
 		return
 	}
 	var location string
-	if next := w.waiting[parts.End]; next != nil {
+	if next := w.findPart(parts.End); next != nil {
 		location = fmt.Sprintf(", which precede the part at offset %d of file %q", next.Offset, next.File)
 	}
 	if parts.Start == 1 && w.maySkipFirstPart {

@@ -15,15 +15,12 @@ const maxClockOffset = time.Second
 
 // isOrphan reports whether part 1 of w is lost, and may not be skipped yet.
 func (w *writer) isOrphan() bool {
-	return w.lostEnd > 0 && w.next == 1 && w.waiting[1] == nil && !w.maySkipFirstPart
+	return w.lostEnd > 0 && w.next == 1 && w.findPart(1) == nil && !w.maySkipFirstPart
 }
 
 // findStartTime returns the earliest time of a waiting part of w and its successors, or math.MaxInt64.
 func (w *writer) findStartTime() (unixNanos int64) {
-	unixNanos = math.MaxInt64
-	for _, part := range w.waiting {
-		unixNanos = min(unixNanos, part.UnixNanos)
-	}
+	unixNanos = w.findEarliestTime()
 	for _, successor := range w.successors {
 		unixNanos = min(unixNanos, successor.findStartTime())
 	}
@@ -65,5 +62,5 @@ func (w *writer) mayPrecede(unixNanos int64) bool {
 			return true
 		}
 	}
-	return false
+	return w.backlog != nil && w.backlog.startUnixNanos < unixNanos
 }

@@ -56,7 +56,7 @@ func drawSpoolRuns(random *rand.Rand) (stored []ordering.Record, intact []record
 
 // TestRunsOfASpoolReturnEveryIntactFrameInOrder stops each reader at a random group, and resumes it.
 func TestRunsOfASpoolReturnEveryIntactFrameInOrder(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(3000 + spillingSeedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		stored, expected := drawSpoolRuns(random)
 		var actual []record.RequestID
@@ -65,7 +65,7 @@ func TestRunsOfASpoolReturnEveryIntactFrameInOrder(t *testing.T) {
 			stored = slices.DeleteFunc(stored, func(other ordering.Record) bool { return other == *r })
 		}
 		for remainingCount := 0; remainingCount == 0; {
-			a := NewAssembler(progress.Clone())
+			a := newTestAssembler(t, progress, seed >= 3000)
 			a.SkipsLostParts = true
 			for _, index := range random.Perm(len(stored)) {
 				if err := a.Add(stored[index]); err != nil {

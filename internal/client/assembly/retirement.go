@@ -23,7 +23,7 @@ func (a *Assembler) RetireIdleWriters(memoryLimit int) {
 	}
 	a.ordered = slices.DeleteFunc(a.ordered, func(w *writer) bool {
 		w.predecessors = nil
-		if len(w.waiting) > 0 || w.omittedStart > 0 || w.receiptCount >= w.next {
+		if w.hasWaitingParts() || w.omittedStart > 0 || w.receiptCount >= w.next {
 			return false
 		}
 		a.retired.Set(w.id, w.next)
@@ -48,11 +48,14 @@ func (a *Assembler) findNext(id record.Digest) uint64 {
 	return max(a.retired.Get(id), 1)
 }
 
-func (a *Assembler) checkRetired() error {
+func (a *Assembler) checkFiles() error {
 	for _, writers := range []*spill.Map{a.retired, a.forgotten} {
 		if writers != nil && writers.Err() != nil {
 			return writers.Err()
 		}
+	}
+	if a.spilled != nil {
+		return a.spilled.Err()
 	}
 	return nil
 }
@@ -64,5 +67,9 @@ func (a *Assembler) Close() {
 			writers.Close()
 		}
 	}
-	a.retired, a.forgotten = nil, nil
+	if a.spilled != nil {
+		a.spilled.Close()
+	}
+	a.retired, a.forgotten, a.MemoryLimit = nil, nil, 0
+	clear(a.writers)
 }

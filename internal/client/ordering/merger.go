@@ -67,7 +67,7 @@ func encodeKeyTime(r *Record) uint64 { return uint64(max(r.UnixNanos, 0)) + keyT
 // NewMerger returns a merger that keeps up to memoryLimit entries of each collection in memory.
 func NewMerger(memoryLimit int) *Merger {
 	m := &Merger{
-		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[Identity]uint64{}, undecided: spill.NewMap(memoryLimit),
+		memoryLimit: memoryLimit, format: NewRecordFormat(), recent: map[Identity]uint64{}, undecided: spill.NewMap(memoryLimit),
 		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
 		firstCopies: keyLocations{locations: spill.NewMap(memoryLimit), fileIndexes: map[string]int{}},
 	}

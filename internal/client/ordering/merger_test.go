@@ -157,7 +157,7 @@ func TestMemoryLimitDoesNotChangeStream(t *testing.T) {
 }
 
 func TestRecordFormatKeepsEveryField(t *testing.T) {
-	format := newRecordFormat()
+	format := NewRecordFormat()
 	for _, file := range []string{"a", "b", "a"} {
 		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, record.RequestID{Writer: record.Digest{1, 15: 2}, Sequence: 1 << 50}, record.Digest{3, 15: 4}, strings.Repeat("a", record.MaxAttributeBytes), -5, -6}
 		if data := format.Append(nil, &expected); len(data) != format.SizeBytes || format.Decode(data) != expected {

@@ -90,8 +90,8 @@ func CompareLocations(a, b Record) int {
 	return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
 }
 
-// newRecordFormat returns an encoding for temporary files. It keeps the file names in memory.
-func newRecordFormat() spill.Format[Record] {
+// NewRecordFormat returns an encoding for temporary files. It keeps the file names in memory.
+func NewRecordFormat() spill.Format[Record] {
 	const digestBytes = len(record.Digest{})
 	var files []string
 	fileIndexes := map[string]uint32{}
