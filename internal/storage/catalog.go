@@ -42,7 +42,8 @@ func (s *Store) fillCatalog(handle *catalog.Handle) error {
 	return nil
 }
 
-// runPerDisk calls action for each item. Those of one disk run in order, and the disks in parallel.
+// runPerDisk calls action for each item. Those of one disk run in order, and the disks in parallel,
+// as far as the memory has room for the rows that each call reads.
 func runPerDisk[Item any](s *Store, items []Item, findDisk func(Item) *disk.Disk, action func(Item) error) error {
 	var disks []*disk.Disk
 	groups := map[*disk.Disk][]Item{}
@@ -54,7 +55,7 @@ func runPerDisk[Item any](s *Store, items []Item, findDisk func(Item) *disk.Disk
 		groups[d] = append(groups[d], item)
 	}
 	errs := make([]error, len(disks))
-	platform.RunParallel(s.runtime, len(disks), len(disks), func(position int) {
+	platform.RunParallel(s.runtime, len(disks), min(len(disks), s.config.Limits.ComputeScanBytes()/extent.ScanBytes), func(position int) {
 		for _, item := range groups[disks[position]] {
 			if errs[position] = action(item); errs[position] != nil {
 				return

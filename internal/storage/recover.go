@@ -338,7 +338,8 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
 	}
 }
 
-// adoptSpans scans view, and adds an extent for each sequence of accepted batches.
+// adoptSpans scans view, and adds an extent for each sequence of accepted batches. It divides one whose index
+// is too large, as in a segment that was written with more memory or by an earlier release.
 func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) bool) {
 	s.extents.WaitForIndexing()
 	scanner := segment.NewScanner(view)
@@ -360,6 +361,11 @@ func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) boo
 		}
 		if !isAccepted(found) {
 			continue
+		}
+		if len(extents) > 0 && s.extents.IsIndexFull(extents[len(extents)-1]) {
+			s.extents.InsertScanned(view.Segment.Log, extents, watermark, ambiguous)
+			extents = nil
+			s.extents.WaitForIndexingInBackground()
 		}
 		if len(extents) == 0 || extents[len(extents)-1].End != found.Start {
 			extents = append(extents, extent.NewScanned(view.Segment, found.Start))

@@ -45,8 +45,26 @@ type ScrubResult struct {
 }
 
 // Scrub reads about request.StepBytes from the device, and marks what is invalid as Damaged.
-func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
-	view := s.extents.FindNext(request.Log, request.Cursor.Offset, func(d *disk.Disk) bool { return d.ID == request.DiskID })
+// It waits while the scans of other disks use their memory.
+func (s *Store) Scrub(request ScrubRequest) (result ScrubResult, err error) {
+	view := s.findScrubbedExtent(request)
+	if view.Extent == nil {
+		return ScrubResult{}, nil
+	}
+	memoryBytes := uint64(extent.ScanBytes)
+	if view.IsPack {
+		memoryBytes = min(memoryBytes, request.StepBytes)
+	}
+	// The extent may be replaced during the wait.
+	s.extents.RunScan(view.Segment.Disk, int(memoryBytes), func() { result, err = s.scrubExtent(s.findScrubbedExtent(request), request) })
+	return result, err
+}
+
+func (s *Store) findScrubbedExtent(request ScrubRequest) extent.View {
+	return s.extents.FindNext(request.Log, request.Cursor.Offset, func(d *disk.Disk) bool { return d.ID == request.DiskID })
+}
+
+func (s *Store) scrubExtent(view extent.View, request ScrubRequest) (ScrubResult, error) {
 	start := max(request.Cursor.Offset, view.Start)
 	if view.Extent == nil || start >= request.Length {
 		return ScrubResult{}, nil

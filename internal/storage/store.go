@@ -81,6 +81,8 @@ type Config struct {
 	ReserveBytes uint64
 	// CacheBytes bounds each of the two caches of index runs. Zero means 32 MiB, or less if the process has little memory.
 	CacheBytes int
+	// Limits scales the other uses of memory. Zero means those of the process.
+	Limits resources.Limits
 }
 
 // extentMethods are the methods of extent.Table that callers of a Store use.
@@ -140,7 +142,8 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.PackBytes = cmp.Or(config.PackBytes, defaultPackBytes)
-	config.CacheBytes = cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))
+	config.Limits = cmp.Or(config.Limits, resources.ReadLimits())
+	config.CacheBytes = cmp.Or(config.CacheBytes, config.Limits.ScaleServerBytes(defaultCacheBytes, 0))
 	config.Chain = config.Chain.withDefaults()
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
@@ -180,7 +183,7 @@ func (s *Store) createParts() {
 	s.packs = &packfile.Accessor{Runtime: s.runtime, Tasks: s.tasks, Disks: s.disks, Files: s.files, ChecksumErrors: &s.checksumErrors}
 	s.extents, s.writer = extent.NewTable(extent.Config{
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: s.runtime, Logger: s.logger, Tasks: s.tasks, Disks: s.disks,
-		Catalog: s.catalog, Files: s.files, Packs: s.packs, ChecksumErrors: &s.checksumErrors, Mutex: &s.extentMutex,
+		Catalog: s.catalog, Files: s.files, Packs: s.packs, ChecksumErrors: &s.checksumErrors, Mutex: &s.extentMutex, Limits: config.Limits,
 		OnChange:          func(e *extent.Extent, file segment.Segment, isPack bool) { s.archiver.NoteChange(e, file, isPack) },
 		FindMark:          s.FindMark,
 		HasSlowLogDisk:    s.HasSlowLogDisk,

@@ -71,8 +71,6 @@ var openBugs = []bug{
 	{id: "zarr-2", script: "python_s3_open_format2_array_reads_zeros", isSlow: true, needs: "s3fs"},
 	{id: "zarr-3", script: "python_s3fs_listing_cache_hides_lost_chunks", isSlow: true, needs: "s3fs"},
 	{id: "zarr-4", script: "python_zarr_mount_reads_lost_chunks_as_zeros", isSlow: true, needs: "s3fs fuse rclone"},
-	{id: "growth-1", script: "growth_many_long_names_kill_servers", isSlow: true, needs: "modules"},
-	{id: "growth-2", script: "growth_scrubbers_of_many_disks_exhaust_memory", isSlow: true, needs: "modules"},
 	{id: "growth-3", script: "growth_http_read_fills_server_disk", isSlow: true, needs: "modules tmpfs"},
 	{id: "growth-5", script: "clients_sync_many_files_exceeds_memory_limit", isSlow: true},
 	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},

@@ -75,6 +75,10 @@ func (l Limits) ScaleServerBytes(defaultBytes, minBytes int) int {
 	return max(int(fraction*float64(defaultBytes)), minBytes)
 }
 
+// ComputeScanBytes returns the memory for the background reads of all of a server's disks. It has no
+// maximum, because a server of 80 disks needs more than one of 3 GiB can spare. See journal/index-memory.md.
+func (l Limits) ComputeScanBytes() int { return l.MemoryBytes / 8 }
+
 // ComputeConnectionLimit returns how many connections of clients a server accepts.
 func (l Limits) ComputeConnectionLimit() int {
 	descriptorCount := max(l.DescriptorCount-reservedDescriptorCount, l.DescriptorCount/2)

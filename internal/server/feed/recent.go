@@ -9,17 +9,32 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// maxRecentEntries, of about 250 bytes each, last for a third of a second at 200,000 appends/s. An empty batch counts as one.
-const maxRecentEntries = 1 << 16
+const (
+	// maxRecentBytes last for a third of a second at 200,000 appends/s. A server with little memory keeps as few as minRecentBytes.
+	maxRecentBytes = 20 << 20
+	minRecentBytes = 4 << 20
+	// entryBytes is the memory of a batch, or of an entry without its name, checksums and attributes.
+	entryBytes = 250
+)
 
 type recentBatch struct {
 	entries []record.Entry
 	end     uint64
+}
+
+func estimateBatchBytes(entries []record.Entry) int {
+	sizeBytes := entryBytes * (len(entries) + 1)
+	for index := range entries {
+		entry := &entries[index]
+		sizeBytes += len(entry.Name) + 8*len(entry.Location.BlockChecksums) + len(entry.Attributes)
+	}
+	return sizeBytes
 }
 
 // watch is one request.
@@ -47,7 +62,7 @@ func cutDirectory(name string) string { return name[:strings.LastIndexByte(name,
 type recentLog struct {
 	start, end uint64
 	batches    []recentBatch
-	entryCount int
+	sizeBytes  int
 	// byDirectory has the waiting watches, by the directory of their name.
 	byDirectory map[string][]*watch
 }
@@ -68,10 +83,10 @@ func (l *recentLog) addBatch(entries []record.Entry, end uint64) (due []*watch) 
 	}
 	l.batches = append(l.batches, recentBatch{entries, end})
 	l.end = end
-	l.entryCount += len(entries) + 1
-	for l.entryCount > maxRecentEntries {
+	l.sizeBytes += estimateBatchBytes(entries)
+	for l.sizeBytes > resources.ReadLimits().ScaleServerBytes(maxRecentBytes, minRecentBytes) {
 		l.start = l.batches[0].end
-		l.entryCount -= len(l.batches[0].entries) + 1
+		l.sizeBytes -= estimateBatchBytes(l.batches[0].entries)
 		l.batches[0] = recentBatch{}
 		l.batches = l.batches[1:]
 	}

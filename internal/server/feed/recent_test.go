@@ -2,11 +2,14 @@ package feed
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -54,8 +57,8 @@ func TestEachResponseHasEveryRecordOfItsIntervalOrNeedsAListing(t *testing.T) {
 		}
 		log = append(log, entries)
 		due := recent.addBatch(entries, uint64(len(log)))
-		if recent.entryCount > maxRecentEntries {
-			t.Fatalf("%d entries are kept, expected at most %d", recent.entryCount, maxRecentEntries)
+		if recent.sizeBytes > maxRecentBytes {
+			t.Fatalf("%d bytes are kept, expected at most %d", recent.sizeBytes, maxRecentBytes)
 		}
 		for index, s := range subscribers {
 			if s.request == nil && random.IntN(1+index*index) == 0 {
@@ -91,4 +94,15 @@ func TestEachResponseHasEveryRecordOfItsIntervalOrNeedsAListing(t *testing.T) {
 			t.Errorf("idle response = %+v, expected only the offset %d", response, recent.end)
 		}
 	}
+}
+
+func TestRecentLogOfLongNamesStaysWithinItsMemory(t *testing.T) {
+	recent, initialBytes := recentLog{}, testutil.MeasureHeapBytes()
+	for end := range uint64(1 << 15) {
+		recent.addBatch([]record.Entry{{Record: record.Record{Name: strings.Repeat("x", record.MaxNameBytes), Attributes: make([]byte, 2048)}}}, end+1)
+	}
+	if actual, limit := testutil.MeasureHeapBytes()-initialBytes, maxRecentBytes*5/4; actual > limit {
+		t.Errorf("heap bytes = %d, expected at most %d", actual, limit)
+	}
+	runtime.KeepAlive(recent)
 }

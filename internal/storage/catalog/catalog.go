@@ -14,7 +14,7 @@ import (
 // report corruption as an error. A crash may lose the latest insertions that were
 // not synced, but only whole ones.
 type Catalog interface {
-	// Insert sets the rows atomically, in order, and does not retain them. A nil value deletes its key.
+	// Insert sets the rows atomically, in order, and does not retain them. It may iterate over them twice. A nil value deletes its key.
 	Insert(rows iter.Seq2[[]byte, []byte]) error
 	// NewIterator returns a view that has at least the completed insertions.
 	NewIterator() (index.Iterator, error)

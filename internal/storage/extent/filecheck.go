@@ -96,9 +96,9 @@ func (t *Table) checkStamp(view View, end uint64, stamp stampDigest, onScan func
 		return nil
 	case isAssumed:
 	case view.IsPack:
-		_, err = t.VerifyPack(view, packfile.SelectWholeFile)
+		t.RunScan(view.Segment.Disk, ScanBytes, func() { _, err = t.VerifyPack(view, packfile.SelectWholeFile) })
 	default:
-		err = t.markInvalidBatches(view, end)
+		t.RunScan(view.Segment.Disk, ScanBytes, func() { err = t.markInvalidBatches(view, end) })
 	}
 	if err != nil {
 		return err

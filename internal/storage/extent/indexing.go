@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
-	"github.com/rivenmoor/chainstore/internal/storage/logwriter"
 	"github.com/rivenmoor/chainstore/internal/storage/packfile"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -22,8 +21,14 @@ const (
 	// waited for indexingTimeout proceeds, since the others may be on a hung disk.
 	maxIndexingCount = 2
 	indexingTimeout  = 5 * time.Second
-	// Above maxBacklogRecords in RAM, each write waits for up to backlogDelay.
-	maxBacklogRecords      = 6 * logwriter.MaxSegmentRecords
+	// An extent ends once its index has maxIndexRecords, or takes maxIndexBytes of RAM. With little
+	// memory that is as low as minIndexBytes, on which the size of a pack's rows relies. See journal/index-memory.md.
+	maxIndexRecords = 128 << 10
+	maxIndexBytes   = 64 << 20
+	minIndexBytes   = 16 << 20
+	// Above backlogIndexCount full indexes in RAM, or minBacklogBytes with little memory, each write waits for up to backlogDelay.
+	backlogIndexCount      = 6
+	minBacklogBytes        = 2 * minIndexBytes
 	backlogDelay           = 50 * time.Millisecond
 	backgroundBacklogDelay = time.Second
 	// A segment has a catalog row for each writer's last request, unless that was acknowledged. One with
@@ -34,21 +39,30 @@ const (
 	maxAcknowledgingCount = 4
 )
 
-// WaitForIndexing slows a caller that adds records faster than they are indexed.
-func (t *Table) WaitForIndexing() { t.waitForBacklog(maxBacklogRecords, backlogDelay) }
-
-// WaitForIndexingInBackground slows repair before its records slow the live log.
-func (t *Table) WaitForIndexingInBackground() {
-	t.waitForBacklog(maxBacklogRecords/2, backgroundBacklogDelay)
+func (t *Table) computeMaxIndexSize() index.Size {
+	return index.Size{RecordCount: maxIndexRecords, MemoryBytes: t.config.Limits.ScaleServerBytes(maxIndexBytes, minIndexBytes)}
 }
 
-func (t *Table) waitForBacklog(maxRecordCount int, timeout time.Duration) {
+// IsIndexFull reports whether e, which is from NewScanned, takes no more batches.
+func (t *Table) IsIndexFull(e *Extent) bool { return e.builder.Size().Reaches(t.computeMaxIndexSize()) }
+
+// WaitForIndexing slows a caller that adds records faster than they are indexed.
+func (t *Table) WaitForIndexing() { t.waitForBacklog(1, backlogDelay) }
+
+// WaitForIndexingInBackground slows repair and recovery before their records slow the live log.
+func (t *Table) WaitForIndexingInBackground() { t.waitForBacklog(2, backgroundBacklogDelay) }
+
+func (t *Table) waitForBacklog(limitDivisor int, timeout time.Duration) {
+	limit := index.Size{
+		RecordCount: backlogIndexCount * maxIndexRecords / limitDivisor,
+		MemoryBytes: t.config.Limits.ScaleServerBytes(backlogIndexCount*maxIndexBytes, minBacklogBytes) / limitDivisor,
+	}
 	t.mutex.WaitUntil(timeout, func() bool {
-		var recordCount int
+		var backlog index.Size
 		for _, builder := range t.builders {
-			recordCount += builder.RecordCount()
+			backlog = backlog.Add(builder.Size())
 		}
-		return recordCount <= maxRecordCount || t.indexingCount == 0
+		return !backlog.Reaches(limit) || t.indexingCount+t.startingCount == 0
 	})
 }
 
@@ -64,10 +78,12 @@ func (t *Table) scheduleMaintenance(e *Extent) {
 		return
 	}
 	builder := e.builder
+	t.startingCount++
 	t.config.Tasks.Start(func() {
 		if builder != nil && builder.CountWriters() >= manyWritersCount {
 			t.config.Tasks.Sleep(acknowledgmentDelay)
 		}
+		t.mutex.Update(func() { t.startingCount-- })
 		for t.takeMaintenanceRequest(e) {
 			t.config.Tasks.RetryUntilStopped("indexing failed", func() error { return t.maintainExtent(e) })
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangelock"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -30,6 +31,8 @@ var ErrChanged = errors.New("the extents of the range have changed")
 // Config holds the dependencies of a Table. storage.Config describes the sizes.
 type Config struct {
 	SegmentBytes, PackBytes uint64
+	// Limits scales the indexes in RAM and the number of concurrent scans.
+	Limits resources.Limits
 
 	Runtime platform.Runtime
 	Logger  *slog.Logger
@@ -65,6 +68,10 @@ type Table struct {
 	// regressionCount changes only with the mutex held.
 	regressionCount atomic.Uint64
 
+	// scanMutex guards scans, which are in the order of their arrival, and announces the end of one.
+	scanMutex *platform.Monitor
+	scans     []*scan
+
 	// mutex guards the fields below, and those of each logTable and Extent.
 	// It announces that an extent was closed, unlocked, indexed or replaced, or that a segment was trimmed.
 	mutex *platform.Monitor
@@ -73,6 +80,8 @@ type Table struct {
 	builders []*index.Builder
 	// indexingCount extents are being encoded and inserted into the catalog.
 	indexingCount int
+	// startingCount tasks of scheduleMaintenance have not begun their first pass.
+	startingCount int
 	// unindexed has at least the current extents with needsRestoredIndex.
 	unindexed []*Extent
 	// removedExtentCount is reported as Health.RemovedExtentCount.
@@ -94,10 +103,11 @@ type Table struct {
 // NewTable returns an empty table, and the writer whose segments become its extents. It does no I/O.
 func NewTable(config Config) (*Table, *logwriter.Writer) {
 	t := &Table{config: config, mutex: platform.NewMonitor(config.Runtime, config.Mutex), logs: map[cluster.EpochID]*logTable{}, trimming: map[segment.Segment]bool{}}
+	t.scanMutex = platform.NewMonitor(config.Runtime, &sync.Mutex{})
 	t.writer = logwriter.New(logwriter.Config{
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, Runtime: config.Runtime, Logger: config.Logger, Tasks: config.Tasks, Disks: config.Disks,
-		HasSlowLogDisk: config.HasSlowLogDisk,
-		Owner:          logwriter.Owner{Mutex: t.mutex, LockRange: t.lockLogRange, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
+		HasSlowLogDisk: config.HasSlowLogDisk, MaxIndexSize: t.computeMaxIndexSize(),
+		Owner: logwriter.Owner{Mutex: t.mutex, LockRange: t.lockLogRange, OnGrowth: t.applyGrowth, OnClose: t.applyClose},
 	})
 	return t, t.writer
 }

@@ -30,8 +30,10 @@ type Builder struct {
 	scratch []byte
 	// runRecordLimit is the number of appends at which a run is full.
 	runRecordLimit int
-	// recordCount is read without the mutex, which a listing can hold for long.
-	recordCount atomic.Int64
+	// nameBytes is the total length of the names of runs.
+	nameBytes int
+	// These are the fields of Size.
+	recordCount, memoryBytes atomic.Int64
 }
 
 type memoryRun struct {
@@ -84,16 +86,13 @@ func NewBuilder(log cluster.EpochID, start uint64) *Builder {
 	return b
 }
 
-// RecordCount returns the number of records, including those of queued batches.
-func (b *Builder) RecordCount() int { return int(b.recordCount.Load()) }
-
 // Add indexes the batch that follows the previous one.
 func (b *Builder) Add(next *batch.Batch) { b.add(next, func(*record.Entry, *memoryRun) {}) }
 
 // add calls beforeAppend for each entry of next, with the run that the entry is about to join.
 func (b *Builder) add(next *batch.Batch, beforeAppend func(*record.Entry, *memoryRun)) {
 	b.IndexQueued()
-	b.recordCount.Add(int64(len(next.Entries)))
+	b.addMaxSize(next.Entries)
 	b.indexRecords(selectRecords(next), beforeAppend)
 }
 
@@ -104,9 +103,14 @@ func (b *Builder) indexRecords(next batchRecords, beforeAppend func(*record.Entr
 		panic(fmt.Sprintf("index: batch at log %v offset %d does not follow log %v range %v", next.Log, next.Offset, b.summary.Log, b.summary.Range))
 	}
 	b.summary.Range.End, b.summary.Watermark = next.logRange.End, max(b.summary.Watermark, next.Watermark)
+	// Size has counted a run and a writer for each record.
+	overestimatedBytes := (len(b.writers) + len(next.entries)) * writerCostBytes
 	for position := range next.entries {
 		entry := &next.entries[position]
 		run := b.selectRun(entry)
+		if run.LastBatchEnd != 0 {
+			overestimatedBytes += estimateRunBytes(entry)
+		}
 		beforeAppend(entry, run)
 		b.scratch = appendRecordBody(b.scratch[:0], entry, run.ExtentStart)
 		run.data = append(codec.AppendVarint(codec.AppendVarint(run.data, entry.Length), uint64(len(b.scratch))), b.scratch...)
@@ -115,6 +119,8 @@ func (b *Builder) indexRecords(next batchRecords, beforeAppend func(*record.Entr
 		run.recordCount++
 		b.addRequest(entry, run)
 	}
+	overestimatedBytes -= len(b.writers) * writerCostBytes
+	b.memoryBytes.Add(-int64(overestimatedBytes))
 }
 
 // selectRun returns the run that entry extends, or a new one.
@@ -138,6 +144,7 @@ func (b *Builder) selectRun(entry *record.Entry) *memoryRun {
 		run.recordCount = b.runRecordLimit
 	}
 	b.runs = append(b.runs, run)
+	b.nameBytes += len(entry.Name)
 	if isNamed {
 		names := &b.tables[table]
 		if len(siblings) == 0 || table == tableObjects {

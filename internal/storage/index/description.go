@@ -119,11 +119,20 @@ func (s *Summary) Describe(replaced ...*Summary) {
 	}
 	known := map[objectID][]byte{}
 	for _, source := range replaced {
+		source.Describe()
+		descriptions := source.descriptions
 		for name, run := range source.iterateObjects() {
-			known[objectID{string(name), run.LastBatchEnd}] = source.findInFile(&run)
+			known[objectID{string(name), run.LastBatchEnd}], descriptions = descriptions[0], descriptions[1:]
 		}
 	}
 	s.describe(func(name []byte, run *Run) []byte { return known[objectID{string(name), run.LastBatchEnd}] })
+}
+
+// ReleaseFile copies the rows and the descriptions out of the index file of s, most of which is runs.
+// s is then only fit for Rows, and for the replaced summaries of Describe.
+func (s *Summary) ReleaseFile() {
+	s.describe(func(_ []byte, run *Run) []byte { return bytes.Clone(s.findInFile(run)) })
+	s.rows, s.file = bytes.Clone(s.rows), nil
 }
 
 // DescribeFromRuns is Describe for a pack. It calls readRun in the order of the positions. That returns nil after a failure.

@@ -122,7 +122,7 @@ func (b *Builder) encodeRuns() []byte {
 	b.mutex.Unlock()
 
 	const typicalRowBytes = 128
-	data := append(make([]byte, 0, int(offset)+typicalRowBytes*(len(b.runs)+len(b.keys)+len(b.writers))), magicAndVersion...)
+	data := append(make([]byte, 0, int(offset)+b.nameBytes+typicalRowBytes*(len(b.runs)+len(b.keys)+len(b.writers))), magicAndVersion...)
 	for _, field := range [...]uint64{b.summary.Log.Number, b.summary.Log.Checksum, b.summary.Range.Start, b.summary.Range.End, b.summary.Watermark} {
 		data = codec.AppendUint64(data, field)
 	}

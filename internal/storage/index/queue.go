@@ -40,7 +40,7 @@ type batchQueue struct {
 // Enqueue is Add that leaves the work to the next query, Encode or IndexQueued, and never waits for one of those.
 // It retains next.Entries. If isDue is true, the caller should have another task call IndexQueued.
 func (b *Builder) Enqueue(next *batch.Batch) (isDue bool) {
-	b.recordCount.Add(int64(len(next.Entries)))
+	b.addMaxSize(next.Entries)
 	q := &b.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

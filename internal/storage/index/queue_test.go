@@ -44,7 +44,7 @@ func TestQueuedBatchesAreEncodedAndCounted(t *testing.T) {
 	}
 	var writtenBytes uint64
 	enqueueAll().VisitWrites(rangeset.Range{End: math.MaxUint64}, func(write usage.Write) { writtenBytes += write.Bytes })
-	if recordCount := enqueueAll().RecordCount(); recordCount != batchCount || writtenBytes != batchCount {
+	if recordCount := enqueueAll().Size().RecordCount; recordCount != batchCount || writtenBytes != batchCount {
 		t.Errorf("record_count=%d written_bytes=%d, expected %d each", recordCount, writtenBytes, batchCount)
 	}
 }

@@ -15,12 +15,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
-const (
-	// MaxSegmentRecords bounds the RAM of an open segment's index.
-	MaxSegmentRecords = 128 << 10
-	// maxOpenSegments leaves one for the live log beside the concurrent transfers of repair.
-	maxOpenSegments = 20
-)
+// maxOpenSegments leaves one for the live log beside the concurrent transfers of repair.
+const maxOpenSegments = 20
 
 // Request is one call of Append.
 type Request struct {
@@ -97,7 +93,6 @@ func (w *Writer) publishBatches(open *openSegment, batches []*batch.Batch, isLiv
 		if open.index.Enqueue(b) {
 			w.Tasks.Start(open.index.IndexQueued)
 		}
-		open.recordCount += len(b.Entries)
 		growth.Watermark = max(growth.Watermark, b.Watermark)
 	}
 	w.withOwnerMutex(func() {
@@ -110,7 +105,7 @@ func (w *Writer) publishBatches(open *openSegment, batches []*batch.Batch, isLiv
 			w.latestDisks[open.Log] = open.Disk
 			open.end = growth.End
 			open.isWriting = false
-			open.isClosing = open.isClosing || w.isSegmentFull(open, open.end, open.recordCount)
+			open.isClosing = open.isClosing || w.isSegmentFull(open, open.end, open.index.Size())
 			isClosing = open.isClosing
 		})
 		if isClosing {
@@ -138,20 +133,20 @@ func (w *Writer) abandonSegment(open *openSegment, cause error) {
 }
 
 // isSegmentFull reports whether open takes no batch after the log offset end.
-func (w *Writer) isSegmentFull(open *openSegment, end uint64, recordCount int) bool {
+func (w *Writer) isSegmentFull(open *openSegment, end uint64, indexSize index.Size) bool {
 	// A segment that ends with its pack can be deleted as soon as that is recorded.
 	endsPack := w.Disks.HasArchive() && end >= pack.FindWindowEnd(open.Start, w.PackBytes)
-	return end-open.Start >= cmp.Or(open.spare.CapacityBytes, w.SegmentBytes) || recordCount >= MaxSegmentRecords || endsPack
+	return end-open.Start >= cmp.Or(open.spare.CapacityBytes, w.SegmentBytes) || indexSize.Reaches(w.MaxIndexSize) || endsPack
 }
 
 // countFittingBatches returns the number of leading batches that open takes.
 func (w *Writer) countFittingBatches(open *openSegment, batches []*batch.Batch, indexed rangeset.Set) int {
-	recordCount := open.recordCount
+	indexSize := open.index.Size()
 	for count, next := range batches {
-		if indexed.Contains(next.Range()) || w.isSegmentFull(open, next.Offset, recordCount) || !open.fits(next) {
+		if indexed.Contains(next.Range()) || w.isSegmentFull(open, next.Offset, indexSize) || !open.fits(next) {
 			return count
 		}
-		recordCount += len(next.Entries)
+		indexSize = indexSize.Add(index.EstimateMaxSize(next.Entries))
 	}
 	return len(batches)
 }

@@ -20,9 +20,8 @@ type openSegment struct {
 	index *index.Builder
 	// file is nil until the first write.
 	file filesystem.File
-	// end is the log offset after the synced batches, which have recordCount records.
-	end         uint64
-	recordCount int
+	// end is the log offset after the synced batches.
+	end uint64
 	// No write starts once isClosing is set.
 	isWriting, isClosing, hasFailedWrite bool
 }

@@ -29,6 +29,8 @@ var (
 // Config holds the dependencies of a Writer. storage.Config describes the sizes.
 type Config struct {
 	SegmentBytes, PackBytes uint64
+	// MaxIndexSize is the size of its index at which a segment is closed.
+	MaxIndexSize index.Size
 
 	Runtime platform.Runtime
 	Logger  *slog.Logger

@@ -19,6 +19,16 @@ const (
 	runCostBytes  = 512
 	// requestIDCostBytes is the cost of a key or a writer.
 	requestIDCostBytes = 160
+
+	// A pack replaces the catalog rows of its segments in one atomic insertion, which is in memory. maxRowBytes bounds the
+	// names and attributes in it. Each segment has a row for each of its runs, which takes rowCostBytes more.
+	maxRowBytes  = 32 << 20
+	rowCostBytes = 48
+	// Servers end their segments differently, so the estimate assumes the shortest: one with a
+	// log of segmentLogBytes, or an index of segmentIndexBytes. See journal/index-memory.md.
+	segmentLogBytes   = 256 << 20
+	segmentIndexBytes = 16 << 20
+	recordCostBytes   = 64
 )
 
 // FindWindowEnd returns the lowest multiple of windowBytes above offset.
@@ -35,11 +45,38 @@ type Builder struct {
 	recordBytes int
 	scratch     []byte
 	records     []tableRecord
+	rows        rowEstimate
+}
+
+// rowEstimate measures the catalog rows that the installation of a pack adds and deletes.
+type rowEstimate struct {
+	sizeBytes int
+	// The assumed segment starts at the log offset segmentStart, and has an index of indexBytes.
+	segmentStart uint64
+	indexBytes   int
+}
+
+// addRecord counts entry, which is about to join run.
+func (e *rowEstimate) addRecord(entry *record.Entry, run *index.Run) {
+	if start := entry.Location.Batch.Start; e.indexBytes >= segmentIndexBytes || start-e.segmentStart >= segmentLogBytes {
+		e.segmentStart, e.indexBytes = start, 0
+	}
+	e.indexBytes += recordCostBytes + len(entry.Attributes)
+	if run.LastBatchEnd <= e.segmentStart {
+		e.indexBytes += runCostBytes + 2*len(entry.Name)
+		e.sizeBytes += rowCostBytes + len(entry.Name)
+	}
+	if run.LastBatchEnd == 0 {
+		e.sizeBytes += len(entry.Name)
+	}
+	if entry.Kind == record.KindObject {
+		e.sizeBytes += len(entry.Attributes)
+	}
 }
 
 // NewBuilder returns an empty pack that starts at the batch boundary start of log.
 func NewBuilder(log cluster.EpochID, start uint64) *Builder {
-	return &Builder{id: ID{log, rangeset.Range{Start: start, End: start}}, runs: index.NewPackBuilder(log, start)}
+	return &Builder{id: ID{log, rangeset.Range{Start: start, End: start}}, runs: index.NewPackBuilder(log, start), rows: rowEstimate{segmentStart: start}}
 }
 
 // ID names the pack of the batches that were added.
@@ -53,7 +90,7 @@ func (b *Builder) IndexBytes() int {
 
 // IsFull reports whether the pack ends after the last batch that was added.
 func (b *Builder) IsFull(windowBytes uint64) bool {
-	return b.id.End >= FindWindowEnd(b.id.Start, windowBytes) || b.IndexBytes() >= MaxIndexBytes
+	return b.id.End >= FindWindowEnd(b.id.Start, windowBytes) || b.IndexBytes() >= MaxIndexBytes || b.rows.sizeBytes >= maxRowBytes
 }
 
 // Add appends the batch that follows the previous one. It does not examine the payloads. It fails,
@@ -65,6 +102,7 @@ func (b *Builder) Add(next *batch.Batch) error {
 	}
 	b.records = b.records[:0]
 	b.recordBytes += b.runs.AddAndLocate(next, func(entry *record.Entry, runNumber int, slot index.Slot) {
+		b.rows.addRecord(entry, b.runs.FindRun(runNumber))
 		b.records = append(b.records, tableRecord{
 			runStart: uint64(runNumber), slot: slot, payloadBytes: entry.PayloadBytes(), unacknowledgedCount: entry.Request.Sequence - entry.Acknowledged,
 		})

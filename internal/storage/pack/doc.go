@@ -41,6 +41,6 @@
 // # Boundaries
 //
 // A pack ends after the first batch that reaches a multiple of the window size, or that makes
-// its index full (see Builder.IsFull), or at the final length of its log. Servers with the
+// its index or its catalog rows full (see Builder.IsFull), or at the final length of its log. Servers with the
 // same window size thus have identical packs.
 package pack

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -298,6 +299,11 @@ func TestFullBuilderStaysNearItsMemoryEstimate(t *testing.T) {
 			_, _ = g.source.Read(item.Record.Key[:])
 			return item
 		},
+		"objects with long names": func(g *generator) batch.Item {
+			item := g.newItem(record.KindObject, 1)
+			item.Record.Name = fmt.Sprintf("%01000d", g.random.Uint64())
+			return item
+		},
 	}
 	for name, newItem := range testCases {
 		t.Run(name, func(t *testing.T) {
@@ -312,11 +318,41 @@ func TestFullBuilderStaysNearItsMemoryEstimate(t *testing.T) {
 			}
 			layout := builder.Finish()
 			actual := testutil.MeasureHeapBytes() - initialBytes
-			t.Logf("%d records in %d bytes", builder.runs.RecordCount(), actual)
+			t.Logf("%d records in %d bytes", builder.runs.Size().RecordCount, actual)
 			if limit := MaxIndexBytes * 5 / 4; actual > limit {
 				t.Errorf("heap bytes = %d, expected at most %d", actual, limit)
 			}
 			runtime.KeepAlive(layout)
+		})
+	}
+}
+
+// Earlier releases end a pack only at its window or at MaxIndexBytes, and members should have identical packs during an upgrade.
+func TestRowsEndOnlyAPackWhoseSegmentsRepeatLongNames(t *testing.T) {
+	testCases := []struct {
+		name                 string
+		kind                 record.Kind
+		fileCount, nameBytes int
+		expected             bool
+	}{
+		{"9,000 instruments", record.KindAppend, 9000, 60, false},
+		{"small objects", record.KindObject, 450, 60, false},
+		{"long prefixes", record.KindAppend, 6500, 1000, true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			g, builder := newGenerator(1, testCase.fileCount), NewBuilder(sampleLog, sampleStart)
+			for items := make([]batch.Item, 100); !builder.IsFull(1 << 40); {
+				for position := range items {
+					items[position] = g.newItem(testCase.kind, 1)
+					name := &items[position].Record.Name
+					*name = strings.Repeat("x", testCase.nameBytes-len(*name)) + *name
+				}
+				testutil.RequireNoError(t, builder.Add(g.newBatch(items)))
+			}
+			if actual := builder.IndexBytes() < MaxIndexBytes; actual != testCase.expected {
+				t.Errorf("the pack ends early = %t with rows of %d bytes, expected %t", actual, builder.rows.sizeBytes, testCase.expected)
+			}
 		})
 	}
 }

@@ -34,6 +34,9 @@ func (s *Service) lockSegmentExtents(log cluster.EpochID, r rangeset.Range) (loc
 		if disk.IsDamage(err) {
 			s.config.Extents.SuspectIndex(view)
 		}
+		if err == nil {
+			summary.ReleaseFile()
+		}
 		locked = append(locked, extent.Summarized{Extent: view.Extent, Summary: summary})
 		offset = view.End
 	}

@@ -1,7 +1,9 @@
 package batcher
 
 import (
+	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -41,4 +43,15 @@ func BenchmarkAssignOffset(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func TestFileTableOfLongPrefixesStaysWithinItsMemory(t *testing.T) {
+	table, initialBytes := newFileTable(cluster.NewProjection(cluster.Configuration{Epoch: 1}), 1<<30), testutil.MeasureHeapBytes()
+	for index := range maxOpenFiles {
+		testutil.RequireNoError(t, table.assignOffset(&record.Record{Kind: record.KindAppend, Name: strings.Repeat("x", 980) + strconv.Itoa(index), Length: 1}))
+	}
+	if actual, limit := testutil.MeasureHeapBytes()-initialBytes, maxFileTableBytes*5/4; actual > limit {
+		t.Errorf("heap bytes = %d, expected at most %d", actual, limit)
+	}
+	runtime.KeepAlive(table)
 }

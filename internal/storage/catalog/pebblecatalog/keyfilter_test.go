@@ -87,7 +87,16 @@ func TestKeysAreFoundInTablesWithAndWithoutFilters(t *testing.T) {
 			rows, err := current.NewIterator()
 			check(err)
 			model.compare(t, seed, rows, rows.SeekPrefixGE)
-			check(errors.Join(current.Insert(model.changeRows), current.Sync()))
+			var changes [][2][]byte
+			for key, value := range model.changeRows {
+				changes = append(changes, [2][]byte{key, value})
+			}
+			check(current.Insert(func(yield func(key, value []byte) bool) {
+				for _, change := range changes {
+					yield(change[0], change[1])
+				}
+			}))
+			check(current.Sync())
 		}
 		if skippedCount := current.(*database).db.Metrics().Filter.Hits; skippedCount == 0 {
 			t.Error("no filter excluded a table")

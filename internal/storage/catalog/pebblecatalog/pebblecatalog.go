@@ -6,6 +6,7 @@
 package pebblecatalog
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -31,6 +33,8 @@ const (
 	memTableBytes = 8 << 20
 	// maxUnflushedBytes replaces Pebble's write stall, which no error ends.
 	maxUnflushedBytes = 2 * memTableBytes
+	// maxRowOverheadBytes covers the kind and the two lengths of a row in a batch.
+	maxRowOverheadBytes = 1 + 2*binary.MaxVarintLen32
 	// A flush has rows of every active file, so its compaction rewrites all of the next level. See journal/catalog-cost.md.
 	maxBaseLevelBytes = 4 << 20
 	// maxOpenFiles and the store's file cache fit in the descriptors that a server reserves.
@@ -238,7 +242,12 @@ func (c *database) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	if err != nil {
 		return err
 	}
-	insertion := c.db.NewBatch()
+	// A batch that grows doubles its memory, and holds the old half while it copies.
+	sizeBytes := batchrepr.HeaderLen
+	for key, value := range rows {
+		sizeBytes += maxRowOverheadBytes + len(key) + len(value)
+	}
+	insertion := c.db.NewBatchWithSize(sizeBytes)
 	defer insertion.Close()
 	for key, value := range rows {
 		if value == nil {
