@@ -362,3 +362,10 @@ A model that wrote none of them read every changed or deleted test, checker rule
 | Mutants | Two of `mutants_slow.go` no longer applied, and were updated. All 906 apply, the 185 that edit a changed file compile, and the changed ones are killed |
 
 The reader itself wrote the narrower exemption and the two checks of the head, so those have had no second reader.
+
+## Tests that depended on the machine
+
+| Change | Why it is as strict |
+| --- | --- |
+| The case `slow-link` of `TestScenarioAtALimit` became `TestSlowLinkAtALimit`, which [runs alone](bugs/slow-link-test-shares-its-process.md) | The same scenario, options and limits |
+| Four tests that read raw frames skip notices with `clustertest.ReadResponse` | The same assertions. `TestConnectionWithoutValidTokenIsClosed` would have looped for ever after a notice, and its requests now have a call ID |

@@ -19,7 +19,6 @@ func TestScenarioAtALimit(t *testing.T) {
 		{"surge", "links-300-full", 4 * time.Second, 3, 40},
 		{"surge", "links-300-full-no-deadline", 4 * time.Second, 3, 40},
 		{"duplicates", "backlog", 0, 2, 1000},
-		{"slow-link", "8mbit-100ms", 6 * time.Second, 2, 0},
 		{"neighbors", "slow-readers", 2 * time.Second, 1, 100},
 		{"neighbors", "slow-writers", 2 * time.Second, 1, 100},
 	}
@@ -42,4 +41,13 @@ func TestPauseOfAllServersAtALimit(t *testing.T) {
 	options.Chains = 2
 	options.Connections = 40
 	runScenario(t, "pause-all", "links-2s", options)
+}
+
+// TestSlowLinkAtALimit runs alone, because this process forwards the link's bytes. The clients of
+// another test can stop that for over 500 ms, which is a fault after which a reader rightly asks a second member.
+func TestSlowLinkAtALimit(t *testing.T) {
+	options := newOptions(t)
+	options.Duration = 6 * time.Second
+	options.Chains = 2
+	runScenario(t, "slow-link", "8mbit-100ms", options)
 }

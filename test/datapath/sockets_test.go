@@ -44,11 +44,7 @@ func sendBytes(t *testing.T, address string, data []byte) platform.Conn {
 func callServer(t *testing.T, address string, frame []byte) error {
 	t.Helper()
 	conn := transport.NewConn(platform.System{}, sendBytes(t, address, frame))
-	header, body, err := conn.ReadFrame()
-	// A reply with call ID 0 is a notice that the frame is arriving.
-	for err == nil && header.Type == protocol.TypeReply && header.CallID == 0 {
-		header, body, err = conn.ReadFrame()
-	}
+	header, body, err := clustertest.ReadResponse(conn)
 	testutil.RequireNoError(t, err)
 	return transport.DecodeResponse(header, body)
 }

@@ -57,12 +57,7 @@ func TestStalledReadersDelayNoOtherAndResume(t *testing.T) {
 	checkRead(t, store.Direct(projection.Tail().Address, projection.Epoch), receipt.File, receipt.Offset, content)
 
 	for index, reader := range readers {
-		header, body, err := reader.ReadFrame()
-		// A request that waits its turn gets notices before its response.
-		for err == nil && header.CallID == 0 {
-			body.Release()
-			header, body, err = reader.ReadFrame()
-		}
+		header, body, err := clustertest.ReadResponse(reader)
 		testutil.RequireNoError(t, err)
 		if header.Type != protocol.TypeReply || !bytes.Equal(body.Bytes[protocol.ReadChecksumBytes:], expected) {
 			t.Errorf("reader %d: response %+v differs from the stored range", index, header)

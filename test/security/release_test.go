@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -18,13 +19,9 @@ import (
 // callOnConn sends one request on conn, which has none in flight, and returns its refusal.
 func callOnConn(t *testing.T, conn *transport.Conn, requestType protocol.Type, request any) error {
 	conn.Send(transport.Frame{Type: requestType, CallID: 1, Prefix: transport.EncodeJSON(request)})
-	for {
-		header, body, err := conn.ReadFrame()
-		testutil.RequireNoError(t, err)
-		if err := transport.DecodeResponse(header, body); err != nil || header.CallID != 0 {
-			return err
-		}
-	}
+	header, body, err := clustertest.ReadResponse(conn)
+	testutil.RequireNoError(t, err)
+	return transport.DecodeResponse(header, body)
 }
 
 func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -57,7 +58,7 @@ func TestConnectionWithoutValidTokenIsClosed(t *testing.T) {
 	exchangeFrames := func(conn *transport.Conn, frames ...transport.Frame) error {
 		for _, frame := range frames {
 			conn.Send(frame)
-			_, body, err := conn.ReadFrame()
+			_, body, err := clustertest.ReadResponse(conn)
 			body.Release()
 			if err != nil {
 				return err
@@ -75,7 +76,7 @@ func TestConnectionWithoutValidTokenIsClosed(t *testing.T) {
 		return conn
 	}
 	buildHello := func(token string) transport.Frame {
-		return transport.Frame{Type: protocol.TypeHello, Prefix: encodeJSON(protocol.HelloRequest{Token: token})}
+		return transport.Frame{Type: protocol.TypeHello, CallID: 1, Prefix: encodeJSON(protocol.HelloRequest{Token: token})}
 	}
 
 	valid := connect(buildHello(createToken(t, c, "valid", "--role=read")))
@@ -89,7 +90,7 @@ func TestConnectionWithoutValidTokenIsClosed(t *testing.T) {
 		repeated []transport.Frame
 	}{
 		"idle after a request":       {connect(request), nil},
-		"idle after an unknown type": {connect(transport.Frame{Type: 255}), nil},
+		"idle after an unknown type": {connect(transport.Frame{Type: 255, CallID: 1}), nil},
 		"idle after an empty token":  {connect(buildHello("")), nil},
 		"idle after a forged token":  {connect(buildHello("forged")), nil},
 		"idle after expiry":          {connect(buildHello(createToken(t, c, "expiring", "--role=read", "--lifetime=2s"))), nil},
@@ -99,7 +100,7 @@ func TestConnectionWithoutValidTokenIsClosed(t *testing.T) {
 		group.Go(func() {
 			var err error
 			if testCase.repeated == nil {
-				_, _, err = testCase.conn.ReadFrame()
+				_, _, err = clustertest.ReadResponse(testCase.conn)
 			}
 			for ; err == nil; time.Sleep(100 * time.Millisecond) {
 				err = exchangeFrames(testCase.conn, testCase.repeated...)
