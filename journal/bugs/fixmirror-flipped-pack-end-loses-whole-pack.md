@@ -1,8 +1,10 @@
-# A restore did not name a pack whose start or end was damaged
+# One flipped bit at the start or the end of a mirrored pack cost all of it
 
 - **Found by:** a model, acting as a tester.
 - **How it showed:** One bit flipped in the last 64 KiB of a mirrored pack. The restore named no lost range, and the waiver gave up the whole pack.
-- **Cause:** A restore trusted each pack's record. age needs the header and the last unit to open a file, and that unit also has the pack's directory.
-- **Fix:** In part: a restore opens every pack that it needs, and names the range of one that fails. **The pack is still lost.** Decrypting the last unit without its tag would keep most blobs, but lets whoever can write to the store forge them. A second copy of the end needs a new kind of object, and helps no existing mirror.
-- **Test:** `TestRestoreNamesAPackWhoseStartOrEndIsDamaged`.
-- **Cost:** Two requests and about 224 KiB per pack, up to 32 at a time per log.
+- **Cause:** age needs the header and the last unit to open a file, and that unit also has the pack's directory. A restore trusted each pack's record.
+- **Fix:** The pack's record has a copy of both parts, still encrypted, so age authenticates them as before. A reader that cannot open the pack uses those. The audit does not, so it still finds the damage and uploads the pack again. A restore opens every pack that it needs, and names the range of one that fails.
+- **What remains:** A pack that v0.6 mirrored has no such copy. `mirror enable --new-generation` uploads it again.
+- **Rejected:** Decrypting the last unit without its tag lets whoever can write to the store forge blobs. Trying each of its 524,288 bits would help existing mirrors, but only against one flipped bit, and by estimate takes a minute per pack.
+- **Test:** `TestRestoreReturnsAPackWhoseStartOrEndIsDamaged`, `TestPackIsRecoveredWithoutItsHeaderAndLastUnit` and `TestRestoreNamesAPackWhoseStartOrEndIsDamaged`.
+- **Cost:** A record has up to 91 KiB, for a pack of up to 4 GiB. A restore makes two requests and reads about 224 KiB per pack, up to 32 at a time per log.

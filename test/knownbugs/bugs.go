@@ -97,7 +97,6 @@ var openBugs = []bug{
 	{id: "uplink-1", unreproduced: "no script is written yet"},
 	{id: "slow-tail-1", unreproduced: "the case slow-tail of benchmarks/streams.sh shows it"},
 	{id: "found-35", unreproduced: "no script is written yet"},
-	{id: "pack-1", unreproduced: "no script is written yet"},
 }
 
 // fixedBugs keep their scripts, which must exit with 0, because no faster test shows their effect.

@@ -214,21 +214,46 @@ func TestR28SiteRefusesTheAuthorityOfAnyEarlierGeneration(t *testing.T) {
 	})
 }
 
+func (s *mirrorScript) mirrorPackWithDamage(isAtEnd bool) sharedBatch {
+	s.addArchiveDisks(testPackBytes, s.machines...)
+	shared := s.appendSharedBatch()
+	s.mirrorEverything()
+	s.deleteObjects(fmt.Sprintf("/chunks/0000/%08x-", shared.epoch))
+	content, offset := s.store.Objects[s.listLogObjects(shared.epoch)[0]], 200
+	if isAtEnd {
+		offset = len(content) - 100
+	}
+	content[offset] ^= 1
+	return shared
+}
+
+func TestRestoreReturnsAPackWhoseStartOrEndIsDamaged(t *testing.T) {
+	t.Parallel()
+	for _, isAtEnd := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_at_end=", isAtEnd), func(t *testing.T) {
+			t.Parallel()
+			runMirrorScript(t, func(s *mirrorScript) {
+				shared := s.mirrorPackWithDamage(isAtEnd)
+				s.restoreAndStartSite(true)
+				s.startAgent()
+				s.waiveGap()
+				s.expectReadableExcept(shared)
+			})
+		})
+	}
+}
+
+// A record of v0.6 has no copy of those parts either.
 func TestRestoreNamesAPackWhoseStartOrEndIsDamaged(t *testing.T) {
 	t.Parallel()
 	for _, isAtEnd := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_at_end=", isAtEnd), func(t *testing.T) {
 			t.Parallel()
 			runMirrorScript(t, func(s *mirrorScript) {
-				s.addArchiveDisks(testPackBytes, s.machines...)
-				shared := s.appendSharedBatch()
-				s.mirrorEverything()
-				s.deleteObjects(fmt.Sprintf("/chunks/0000/%08x-", shared.epoch))
-				content, offset := s.store.Objects[s.listLogObjects(shared.epoch)[0]], 200
-				if isAtEnd {
-					offset = len(content) - 100
+				shared := s.mirrorPackWithDamage(isAtEnd)
+				for _, key := range s.store.ListKeys(fmt.Sprintf("/verified/0000/%08x-", shared.epoch)) {
+					s.store.Objects[key][len(s.store.Objects[key])-1] ^= 1
 				}
-				content[offset] ^= 1
 				expected := fmt.Sprintf(") of the log of epoch %d is lost", shared.epoch)
 				if effects := strings.Join(s.restoreSite(true).Effects, "\n"); !strings.Contains(effects, expected) {
 					s.Fatalf("effects = %s, expected a range with %q", effects, expected)

@@ -35,6 +35,9 @@ type PackRecord struct {
 	SHA256    string `json:"sha256"`
 	// EncryptedBytes is the size of the object. The key of the record repeats it, so that a listing shows a truncation.
 	EncryptedBytes int64 `json:"encrypted_bytes"`
+	// EncryptedStart and EncryptedEnd repeat the parts of the object without which age decrypts none of it. v0.6 omits them.
+	EncryptedStart []byte `json:"encrypted_start,omitempty"`
+	EncryptedEnd   []byte `json:"encrypted_end,omitempty"`
 	// InvalidBlocks are the ranges of the file that no server supplied, and AffectedBatches the log ranges that depend on them.
 	InvalidBlocks   rangeset.Set `json:"invalid_blocks,omitempty"`
 	AffectedBatches rangeset.Set `json:"affected_batches,omitempty"`

@@ -14,12 +14,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const (
-	// Opening a pack costs two requests, so maxIdlePackCount stay open. Each keeps the buffer of its last read.
-	maxIdlePackCount = 16
-	// encryptionUnitBytes of a file are authenticated together.
-	encryptionUnitBytes = 64 << 10
-)
+// Opening a pack costs two requests, so maxIdlePackCount stay open. Each keeps the buffer of its last read.
+const maxIdlePackCount = 16
 
 // openPack reads a pack with zeros for its damaged parts, which the pack's own checksums then show. One task uses it at a time.
 type openPack struct {
@@ -53,7 +49,7 @@ func (p *openPack) readUnits(destination []byte, offset int64) (int, error) {
 	}
 	for count = 0; count < len(destination); {
 		start := offset + int64(count)
-		unit := destination[count:min(count+int(encryptionUnitBytes-start%encryptionUnitBytes), len(destination))]
+		unit := destination[count:min(count+int(repository.EncryptionUnitBytes-start%repository.EncryptionUnitBytes), len(destination))]
 		unitBytes, err := p.file.ReadAt(unit, start)
 		if isDamage(err) {
 			clear(unit)
@@ -105,7 +101,7 @@ func (r *Reader) takePack(entry object) (*openPack, error) {
 }
 
 func (r *Reader) openPack(entry object) (*openPack, error) {
-	reader, _, err := r.Repository.OpenPack(r.Context, entry.Entry)
+	reader, err := r.Repository.RecoverPack(r.Context, entry.Entry)
 	r.recordWholeRead(entry.Key, err)
 	opened := &openPack{key: entry.Key, file: reader.File}
 	opened.reader = pack.Reader{ID: reader.ID, File: opened}

@@ -61,7 +61,7 @@ func (f *fileReader) searchSalvaged(object Entry, visit func(entry record.Entry,
 
 // searchPack visits the records of the runs of the file that overlap the unread range.
 func (f *fileReader) searchPack(object Entry, visit func(entry record.Entry, position uint64, isUnindexed bool)) error {
-	reader, _, err := f.repository.OpenPack(f.ctx, object)
+	reader, err := f.repository.RecoverPack(f.ctx, object)
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (f *fileReader) readRun(reader pack.Reader, object Entry, run index.Run) ([
 // openObject returns a function that reads the verified payload of a piece of object.
 func (f *fileReader) openObject(object Entry) (func(piece) ([]byte, error), error) {
 	if object.Kind == layout.KindPack {
-		reader, _, err := f.repository.OpenPack(f.ctx, object)
+		reader, err := f.repository.RecoverPack(f.ctx, object)
 		return func(p piece) ([]byte, error) {
 			if !p.isUnindexed {
 				return f.readChecked(reader, object, p.position, p.Length, p.Checksum)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -25,6 +26,7 @@ var (
 	fixtureStart       = protocol.ChainPosition{Epoch: cluster.EpochID{Number: 7, Checksum: 0x9f64cd9babeadc27}, Bytes: 0x6000}
 	fixtureAuthority   = layout.Key{Kind: layout.KindAuthority, Name: "5d41402abc4b2a76b9719d911017c5925d41402abc4b2a76b9719d911017c592", Attempt: 3}
 	fixtureFailedChunk = layout.Key{Kind: layout.KindChunk, Chain: 1, Log: fixtureStart.Epoch, Range: rangeset.Range{Start: 0x1000, End: 0x6000}, Attempt: 4}
+	fixturePack        = layout.Key{Kind: layout.KindPack, Chain: 1, Log: fixtureStart.Epoch, Range: rangeset.Range{End: 0x1000}, Attempt: 6}
 )
 
 func writeOptionalFixture(t *testing.T, store objectstore.Store, escrow repository.Keys) {
@@ -38,6 +40,9 @@ func writeOptionalFixture(t *testing.T, store objectstore.Store, escrow reposito
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, target.Write(t.Context(), fixtureAuthority, nil))
 	testutil.RequireNoError(t, target.Abandon(t.Context(), fixtureFailedChunk, errors.New("read error"), 5))
+	// The object has only zeros, so its record supplies all of it.
+	entry := storePack(t, target, fixturePack, []byte("a pack"))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(optionalFixturePath, fixtureRoot.Prefix(), fixturePack.String()), make([]byte, entry.SizeBytes), 0o644))
 }
 
 func TestOptionalRecordsAreReadable(t *testing.T) {
@@ -62,5 +67,13 @@ func TestOptionalRecordsAreReadable(t *testing.T) {
 	testutil.RequireNoError(t, source.ReadJSON(ctx, abandoned[0].Key, &record))
 	if expected := (layout.DamageRecord{Key: fixtureFailedChunk.String(), Error: "read error"}); record != expected {
 		t.Errorf("record = %+v, expected %+v", record, expected)
+	}
+	packs, err := source.ListAll(ctx, layout.KindPack.Prefix())
+	testutil.RequireNoError(t, err)
+	reader, err := source.RecoverPack(ctx, packs[0])
+	testutil.RequireNoError(t, err)
+	actual := make([]byte, len("a pack"))
+	if _, err := reader.File.ReadAt(actual, 0); string(actual) != "a pack" {
+		t.Errorf("recovered pack = %q, %v; expected %q", actual, err, "a pack")
 	}
 }

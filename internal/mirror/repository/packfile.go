@@ -9,6 +9,7 @@ import (
 
 	"filippo.io/age"
 
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
@@ -25,10 +26,15 @@ type packFile struct {
 
 // OpenPack returns a reader of a stored pack. It is not safe for concurrent use.
 func (r *Repository) OpenPack(ctx context.Context, entry Entry) (reader pack.Reader, sizeBytes int64, err error) {
+	return r.openPack(ctx, entry, layout.PackRecord{})
+}
+
+// openPack takes the parts of the object that record has from that.
+func (r *Repository) openPack(ctx context.Context, entry Entry, record layout.PackRecord) (reader pack.Reader, sizeBytes int64, err error) {
 	if err := r.CheckSizeIsKnown(entry); err != nil {
 		return pack.Reader{}, 0, err
 	}
-	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, requestBytes: readAheadBytes}
+	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, record: record, requestBytes: readAheadBytes}
 	content, sizeBytes, err := age.DecryptReaderAt(source, entry.SizeBytes, r.identities...)
 	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content, sizeBytes}}
 	return reader, sizeBytes, r.classifyDecryptionError(ctx, entry.Key, source.err, err)
@@ -52,6 +58,7 @@ type bufferedObject struct {
 	ctx          context.Context
 	repository   *Repository
 	entry        Entry
+	record       layout.PackRecord
 	requestBytes int
 	offset       int64
 	data         []byte
@@ -72,6 +79,7 @@ func (o *bufferedObject) ReadAt(destination []byte, offset int64) (int, error) {
 			o.data = nil
 			return 0, o.err
 		}
+		restoreEnds(&o.record, o.data, offset)
 		if int64(len(o.data)) < end-offset {
 			return 0, errTruncated
 		}

@@ -96,26 +96,25 @@ func (r *Repository) Delete(ctx context.Context, key layout.Key) error {
 // failureRecorder remembers the error of a reader, which the layers above it may rewrite.
 type failureRecorder struct {
 	io.Reader
-	err       error
-	readBytes int64
+	err error
 }
 
 func (r *failureRecorder) Read(destination []byte) (int, error) {
 	count, err := r.Reader.Read(destination)
-	r.readBytes += int64(count)
 	if err != nil && err != io.EOF { // A wrapped EOF is a failure.
 		r.err = err
 	}
 	return count, err
 }
 
-// put returns the size of the object, or the error of content unchanged.
-func (r *Repository) put(ctx context.Context, key layout.Key, content io.Reader) (encryptedBytes int64, err error) {
-	source, encrypted := &failureRecorder{Reader: content}, &failureRecorder{}
-	if encrypted.Reader, err = age.EncryptReader(source, r.recipients...); err == nil {
-		err = r.store.Put(ctx, r.locate(key), encrypted)
+// put also writes the encrypted object to observer. It returns the error of content unchanged.
+func (r *Repository) put(ctx context.Context, key layout.Key, content io.Reader, observer io.Writer) error {
+	source := &failureRecorder{Reader: content}
+	encrypted, err := age.EncryptReader(source, r.recipients...)
+	if err == nil {
+		err = r.store.Put(ctx, r.locate(key), io.TeeReader(encrypted, observer))
 	}
-	return encrypted.readBytes, cmp.Or(source.err, err)
+	return cmp.Or(source.err, err)
 }
 
 // copyContent writes the decrypted object to destination, whose error counts as damage.
@@ -150,7 +149,7 @@ func (w *comparingWriter) Write(data []byte) (int, error) {
 
 // Write stores content under key. It succeeds only once a separate request has returned exactly that.
 func (r *Repository) Write(ctx context.Context, key layout.Key, content []byte) error {
-	if _, err := r.put(ctx, key, bytes.NewReader(content)); err != nil {
+	if err := r.put(ctx, key, bytes.NewReader(content), io.Discard); err != nil {
 		return err
 	}
 	return r.compareContent(ctx, key, content)
@@ -205,11 +204,12 @@ func (r *Repository) ReadJSON(ctx context.Context, key layout.Key, record any) e
 // WritePack stores the file of a pack, and returns its size and digest once a separate request has returned the same.
 func (r *Repository) WritePack(ctx context.Context, key layout.Key, file io.Reader, sizeBytes uint64) (layout.PackRecord, error) {
 	digest, uploaded := sha256.New(), &summingWriter{}
-	encryptedBytes, err := r.put(ctx, key, io.TeeReader(file, io.MultiWriter(digest, uploaded)))
+	record := layout.PackRecord{Key: key.String(), SizeBytes: sizeBytes}
+	err := r.put(ctx, key, io.TeeReader(file, io.MultiWriter(digest, uploaded)), packEndsWriter{&record})
 	if err != nil {
 		return layout.PackRecord{}, err
 	}
-	record := layout.PackRecord{Key: key.String(), SizeBytes: sizeBytes, SHA256: hex.EncodeToString(digest.Sum(nil)), EncryptedBytes: encryptedBytes}
+	record.SHA256 = hex.EncodeToString(digest.Sum(nil))
 	returned := &summingWriter{}
 	if err = r.copyContent(ctx, key, returned); err == nil && *returned != *uploaded {
 		err = r.NewDamageError(key, errMismatch)
