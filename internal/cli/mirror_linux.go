@@ -76,7 +76,7 @@ func parseAgents(texts []string) (agents []cluster.MirrorAgent, err error) {
 }
 
 func (c *mirrorEnableCommand) Run(env *environment) (err error) {
-	request := admin.MirrorRequest{StartsGeneration: c.NewGeneration}
+	request := admin.MirrorRequest{StartsGeneration: c.NewGeneration, Timeout: c.Timeout}
 	if request.Agents, err = parseAgents(c.Agents); err != nil {
 		return err
 	}

@@ -349,8 +349,11 @@ func TestSiteRestoreRefusesAForkedOrDamagedHistory(t *testing.T) {
 		restore.IsDryRun = true
 		intact := maps.Clone(s.store.Objects)
 
-		key := s.store.ListKeys(fmt.Sprintf("/projections/0000/%08x-", latest.Epoch))[0]
-		s.store.Objects[key] = s.store.Objects[key][:100]
+		copies := s.store.ListKeys(fmt.Sprintf("/projections/0000/%08x-", latest.Epoch))
+		for _, key := range copies {
+			s.store.Objects[key] = s.store.Objects[key][:100]
+		}
+		key := copies[0]
 		if _, err := admin.RestoreSite(context.Background(), restore, site); !errors.Is(err, protocol.ChecksumMismatch) || !strings.Contains(err.Error(), key) {
 			s.Fatalf("error = %v, expected one that names the damaged object %s", err, key)
 		}

@@ -114,7 +114,7 @@ func (s *session) writeObject(key layout.Key, content []byte) error {
 	if err := s.checkUploadable(); err != nil {
 		return err
 	}
-	return s.repository.Write(s.tasks.Context(), s.newKey(key), content)
+	return s.repository.WriteMetadata(s.tasks.Context(), s.newKey(key), content)
 }
 
 // storeMap makes the mirror hold a map of at least version, after the lists and projections that the map names.

@@ -95,7 +95,7 @@ func TestSealIsComparedWithWhatOtherAgentsHaveMirrored(t *testing.T) {
 				f.clusterMap.Handovers = []cluster.Handover{{Epoch: cluster.EpochID{Number: 2}}}
 				_ = f.storeMap(1) // The session records the error.
 			}
-			f.checkUploads(t, "batches 0 to 2", "projections 1")
+			f.checkUploads(t, "batches 0 to 2", "projections 1", "projections 1")
 			if err := f.checkUploadable(); !errors.Is(err, lineage.ErrNotContained) {
 				t.Errorf("checkUploadable = %v, expected a rollback", err)
 			}
@@ -112,6 +112,6 @@ func TestNothingThatFollowsARotationIsUploadedWithTheRetiredKeys(t *testing.T) {
 		f.setServerMap(rotated, false)
 		f.addEpoch(cluster.Seal{Epoch: 1, Length: batchBytes})
 		f.mirrorLatestEpoch()
-		f.checkUploads(t, "projections 1", "maps 1")
+		f.checkUploads(t, "projections 1", "projections 1", "maps 1", "maps 1")
 	})
 }

@@ -141,13 +141,13 @@ func testGrowingSeal(t *testing.T) {
 	f := openFixture(t, cluster.Mirror{Generation: 1})
 	f.addEpoch(cluster.Seal{Epoch: 1, Length: batchBytes, PendingMembers: []string{"b"}})
 	coverage := f.mirrorLatestEpoch()
-	f.checkUploads(t, "projections 1", "projections 2", "maps 1", "batches 0 to 1")
+	f.checkUploads(t, "projections 1", "projections 1", "projections 2", "projections 2", "maps 1", "maps 1", "batches 0 to 1")
 	if actual := coverage.FindLog(1).PrefixBytes; actual != batchBytes {
 		t.Errorf("reported prefix of the provisionally sealed log = %d, expected %d", actual, batchBytes)
 	}
 	f.addEpoch(cluster.Seal{Epoch: 1, Length: 2 * batchBytes}, cluster.Seal{Epoch: 2})
 	coverage = f.mirrorLatestEpoch()
-	f.checkUploads(t, "projections 1", "projections 2", "maps 1", "batches 0 to 1", "projections 3", "batches 1 to 2")
+	f.checkUploads(t, "projections 1", "projections 1", "projections 2", "projections 2", "maps 1", "maps 1", "batches 0 to 1", "projections 3", "projections 3", "batches 1 to 2")
 	if expected := []protocol.MirroredLog{{Epoch: 3}}; !slices.Equal(coverage.Logs, expected) {
 		t.Errorf("reported logs = %+v, expected %+v", coverage.Logs, expected)
 	}
@@ -163,7 +163,7 @@ func testHandover(t *testing.T) {
 	}
 	f.addEpoch(cluster.Seal{Epoch: 1, Length: batchBytes})
 	testutil.RequireNoError(t, f.storeMap(1))
-	f.checkUploads(t, "projections 1", "projections 2", "maps 1")
+	f.checkUploads(t, "projections 1", "projections 1", "projections 2", "projections 2", "maps 1", "maps 1")
 }
 
 func TestChunkNeedsACoveringPackThatThisProcessHasRead(t *testing.T) {

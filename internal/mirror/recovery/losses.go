@@ -60,7 +60,7 @@ func (l *lossList) add(cause error) {
 	l.losses = append(l.losses, loss{cause: cause})
 }
 
-// describe returns a sorted line for each loss.
+// describe returns a sorted line for each distinct loss.
 func (l *lossList) describe() (lines []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -68,7 +68,7 @@ func (l *lossList) describe() (lines []string) {
 		lines = append(lines, added.cause.Error())
 	}
 	slices.Sort(lines)
-	return lines
+	return slices.Compact(lines)
 }
 
 // check fails if there is a loss that is not accepted.

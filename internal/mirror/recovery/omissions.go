@@ -100,17 +100,48 @@ func (i *Inspector) checkOtherGenerations(chainID uint32, history *cluster.Histo
 	for _, generation := range inaccessible {
 		i.losses.add(fmt.Errorf("generation %d may have further epochs of chain %d: %w", generation.Number, chainID, generation.Cause))
 	}
-	for _, entries := range generations {
-		hasLast := last.Number == 0 || containsLog(entries, last)
-		if !hasCheckpoint && hasLast && slices.ContainsFunc(entries, func(entry repository.Entry) bool { return entry.Log.Number > last.Number }) {
-			i.losses.add(fmt.Errorf("generation %d has the epochs of chain %d after %d, which the incomplete generation %d lacks. --generation %[1]d restores those",
-				entries[0].Ancestor, chainID, last.Number, i.repository.Root.Generation))
-		} else if lacksStart && containsLog(entries, start) {
-			i.losses.add(fmt.Errorf("generation %d has epoch %v of chain %d, which the cluster lost after the start of generation %d. --generation %[1]d restores that",
-				entries[0].Ancestor, start, chainID, i.repository.Root.Generation))
+	continues := func(entries []repository.Entry) bool {
+		return !hasCheckpoint && (last.Number == 0 || containsLog(entries, last)) && findLastEpoch(entries).Number > last.Number
+	}
+	candidates := slices.DeleteFunc(generations, func(entries []repository.Entry) bool {
+		return !continues(entries) && (!lacksStart || !containsLog(entries, start))
+	})
+	if len(candidates) == 0 {
+		return err
+	}
+	if entries := i.selectPredecessor(candidates, start); continues(entries) {
+		i.losses.add(fmt.Errorf("generation %d has the epochs of chain %d after %d, which the incomplete generation %d lacks. --generation %[1]d restores those",
+			entries[0].Ancestor, chainID, last.Number, i.repository.Root.Generation))
+	} else {
+		i.losses.add(fmt.Errorf("generation %d has epoch %v of chain %d, which the cluster lost after the start of generation %d. --generation %[1]d restores that",
+			entries[0].Ancestor, start, chainID, i.repository.Root.Generation))
+	}
+	return nil
+}
+
+// selectPredecessor returns the projections of the generation that the cluster used before the inspected one, which began at start.
+// candidates has the latest first. That is it, unless an earlier one has start or further epochs, or it is a restore that the cluster does not descend from.
+func (i *Inspector) selectPredecessor(candidates [][]repository.Entry, start cluster.EpochID) []repository.Entry {
+	selected := candidates[0]
+	for _, earlier := range candidates[1:] {
+		last := findLastEpoch(selected)
+		hasStart, hasLast := containsLog(earlier, start), containsLog(earlier, last)
+		hasMore := hasStart && !containsLog(selected, start) || hasLast && findLastEpoch(earlier).Number > last.Number
+		// A restored site runs in epochs that its parent lacks.
+		if hasMore || (hasStart || hasLast) && i.repository.IsRestoreOf(i.ctx, selected[0].Ancestor, earlier[0].Ancestor) {
+			selected = earlier
 		}
 	}
-	return err
+	return selected
+}
+
+func findLastEpoch(entries []repository.Entry) (last cluster.EpochID) {
+	for _, entry := range entries {
+		if entry.Log.Number > last.Number {
+			last = entry.Log
+		}
+	}
+	return last
 }
 
 func containsLog(entries []repository.Entry, log cluster.EpochID) bool {
@@ -128,5 +159,5 @@ func (i *Inspector) checkChainCount(m *cluster.Map) error {
 }
 
 func (i *Inspector) addMissingMap(m *cluster.Map, chainID uint32) {
-	i.losses.add(fmt.Errorf("chain %d has logs that need a later cluster map than version %d. Restore that object from an earlier version of the bucket, or use `chainstore mirror read`", chainID, m.Version))
+	i.losses.add(fmt.Errorf("chain %d has logs that need a later cluster map than version %d. %s, or use `chainstore mirror read`", chainID, m.Version, restoreObjectAdvice))
 }

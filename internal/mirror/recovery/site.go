@@ -8,7 +8,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
-	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -54,7 +53,7 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 			return nil, protocol.Errorf(protocol.InvalidArgument, "--last-epoch names a chain that the mirror's map lacks, expected 0 to %d", len(stored.Chains)-1)
 		}
 	}
-	if site.RevocationLists, err = i.readRevocationLists(stored); err != nil {
+	if site.RevocationLists, err = i.readRevocationLists(site.Map); err != nil {
 		return nil, err
 	}
 	for _, chain := range stored.Chains {
@@ -75,7 +74,7 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 		}
 		site.Histories, site.holdings = append(site.Histories, history), append(site.holdings, holdings)
 	}
-	if site.Checkpoint, err = i.readCheckpoint(site.Histories); err != nil {
+	if site.Checkpoint, err = i.readCheckpoint(stored, site.Histories); err != nil {
 		return nil, err
 	}
 	if err := i.listAuthorities(site); err != nil {
@@ -99,7 +98,7 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 }
 
 func (i *Inspector) listAuthorities(site *Site) error {
-	entries, inaccessible, err := i.allLogs.ListAuthorities(i.ctx)
+	entries, inaccessible, err := i.allLogs.ListInAllGenerations(i.ctx, layout.KindAuthority)
 	for _, entry := range entries {
 		site.Authorities = append(site.Authorities, entry.Name)
 		site.HasLastAuthorities = site.HasLastAuthorities || entry.Ancestor == 0 || !site.HasRun && i.repository.Includes(entry.Ancestor)
@@ -108,125 +107,6 @@ func (i *Inspector) listAuthorities(site *Site) error {
 		i.losses.add(fmt.Errorf("the deployment may trust an authority of generation %d: %w", generation.Number, generation.Cause))
 	}
 	return err
-}
-
-// readNewestFirst passes the objects of kind to read, the highest number first, until that accepts one.
-// If it accepts none, it returns the error of one that has failed.
-func (i *Inspector) readNewestFirst(kind layout.Kind, read func(layout.Key) (isAccepted bool, err error)) (damage, err error) {
-	entries, err := i.repository.ListAll(i.ctx, kind.Prefix())
-	if err != nil {
-		return nil, err
-	}
-	slices.SortStableFunc(entries, func(a, b repository.Entry) int { return cmp.Compare(b.Number, a.Number) })
-	for _, entry := range entries {
-		isAccepted, err := read(entry.Key)
-		if repository.IsObjectFailure(err) {
-			i.warnOfDamage(err)
-			damage = repository.SelectFailure(damage, err)
-		} else if isAccepted || err != nil {
-			return nil, err
-		}
-	}
-	return damage, nil
-}
-
-func (i *Inspector) readMap() (m *cluster.Map, err error) {
-	isContinued, err := i.isContinuedByOldSite()
-	if err != nil {
-		return nil, err
-	}
-	var unreadable []loss
-	damage, err := i.readNewestFirst(layout.KindMap, func(key layout.Key) (bool, error) {
-		stored, err := i.repository.ReadMap(i.ctx, key)
-		isAbandoned := false
-		if repository.IsUnreadable(err) {
-			unreadable = append(unreadable, loss{key, err})
-		} else if err == nil && isContinued {
-			isAbandoned, err = i.isMapOfFirstSite(stored)
-		}
-		if err == nil && !isAbandoned {
-			m = stored
-		}
-		return m != nil, err
-	})
-	// A later map may have more chains, or revoke a token.
-	for _, later := range unreadable {
-		if m != nil && later.key.Number > m.Version {
-			err = cmp.Or(err, i.losses.addUnreadable(later.key, later.cause))
-		}
-	}
-	if err = cmp.Or(err, damage); err == nil && m == nil {
-		err = fmt.Errorf("%w: %w", protocol.Errorf(protocol.InvalidArgument, "%v cannot be restored", i.repository.Root), ErrNoMap)
-	}
-	return m, err
-}
-
-// isContinuedByOldSite reports whether the generation is that of an abandoned restore, which v0.6 let the old site
-// continue. The old site's maps have lower versions than the restored one, and replace that.
-func (i *Inspector) isContinuedByOldSite() (bool, error) {
-	if i.repository.FindParent() == 0 {
-		return false, nil
-	}
-	entries, err := i.repository.ListAll(i.ctx, layout.KindMap.Prefix())
-	if err != nil {
-		return false, err
-	}
-	slices.SortStableFunc(entries, func(a, b repository.Entry) int { return cmp.Compare(a.Number, b.Number) })
-	for _, entry := range entries {
-		m, err := i.repository.ReadMap(i.ctx, entry.Key)
-		if err == nil {
-			isFirst, err := i.isMapOfFirstSite(m)
-			return !isFirst, err
-		} else if !repository.IsObjectFailure(err) {
-			return false, err
-		}
-	}
-	return false, nil
-}
-
-func (i *Inspector) isMapOfFirstSite(m *cluster.Map) (bool, error) {
-	if m.Mirror == nil {
-		return false, nil
-	}
-	return i.repository.IsStartedBy(i.ctx, m.Mirror.EnableID)
-}
-
-func (i *Inspector) readRevocationLists(m *cluster.Map) (lists []*cluster.RevocationList, err error) {
-	for _, name := range m.RevocationLists {
-		var list *cluster.RevocationList
-		damage, err := i.readNewestFirst(layout.KindRevocations, func(key layout.Key) (_ bool, err error) {
-			if key.Name == name {
-				list, err = i.repository.ReadRevocationList(i.ctx, key)
-			}
-			return list != nil, err
-		})
-		if list == nil {
-			return nil, cmp.Or[error](err, damage, protocol.Errorf(protocol.DataLost, "%v lacks the list %s of revoked tokens", i.repository.Root, name))
-		}
-		lists = append(lists, list)
-	}
-	return lists, nil
-}
-
-func (i *Inspector) readCheckpoint(histories []*cluster.History) (selected *layout.Checkpoint, err error) {
-	_, err = i.readNewestFirst(layout.KindCheckpoint, func(key layout.Key) (bool, error) {
-		var checkpoint layout.Checkpoint
-		if err := i.repository.ReadJSON(i.ctx, key, &checkpoint); err != nil || !hasCheckpoint(histories, &checkpoint) {
-			return false, err
-		}
-		selected = &checkpoint
-		return true, nil
-	})
-	return selected, err
-}
-
-func hasCheckpoint(histories []*cluster.History, checkpoint *layout.Checkpoint) bool {
-	for chainID, position := range checkpoint.SecondRound {
-		if chainID >= len(histories) || !histories[chainID].Contains(position.Epoch) {
-			return false
-		}
-	}
-	return len(checkpoint.FirstRound) == len(checkpoint.SecondRound)
 }
 
 // addGap sets the Gap of chain, and removes the declarations about the epoch numbers that the chain will use again.
@@ -284,13 +164,13 @@ func (i *Inspector) CreateGeneration(site *Site) error {
 		projections := history.Page(1, int(history.Length()))
 		if err := i.runParallel(len(projections), func(index int) error {
 			projection := projections[index]
-			return child.Write(i.ctx, newKey(layout.Key{Kind: layout.KindProjection, Chain: projection.Chain, Log: projection.ID()}), projection.Encoded())
+			return child.WriteMetadata(i.ctx, newKey(layout.Key{Kind: layout.KindProjection, Chain: projection.Chain, Log: projection.ID()}), projection.Encoded())
 		}); err != nil {
 			return err
 		}
 	}
 	for index, list := range site.RevocationLists {
-		if err := child.Write(i.ctx, newKey(layout.Key{Kind: layout.KindRevocations, Name: site.Map.RevocationLists[index]}), list.Encode()); err != nil {
+		if err := child.WriteMetadata(i.ctx, newKey(layout.Key{Kind: layout.KindRevocations, Name: site.Map.RevocationLists[index]}), list.Encode()); err != nil {
 			return err
 		}
 	}
@@ -299,5 +179,5 @@ func (i *Inspector) CreateGeneration(site *Site) error {
 			return err
 		}
 	}
-	return child.Write(i.ctx, newKey(layout.Key{Kind: layout.KindMap, Number: site.Map.Version}), site.Map.Encode())
+	return child.WriteMetadata(i.ctx, newKey(layout.Key{Kind: layout.KindMap, Number: site.Map.Version}), site.Map.Encode())
 }

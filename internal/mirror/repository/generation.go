@@ -67,7 +67,7 @@ func OpenForUpload(ctx context.Context, store objectstore.Store, keys Keys, root
 }
 
 func isRecordOf(record Entry, enableID uint64) bool {
-	return record.Attempt-enableID < generationCopyCount
+	return record.Attempt-enableID < metadataCopyCount
 }
 
 // IsStartedBy reports whether the command that drew enableID has written the generation's first record.
@@ -162,9 +162,6 @@ func (r *Repository) FindStartPosition(chainID uint32) protocol.ChainPosition {
 	return r.generation.StartPositions[chainID]
 }
 
-// generationCopyCount records are written, because nothing can be read without one.
-const generationCopyCount = 2
-
 // Initialize starts the generation root, or changes the keys of its future objects. It shows that the store
 // takes writes, and that keys and escrow each decrypt them alone. enableID is random, and the first of
 // the consecutive attempts of the records. startPositions, by chain, count only for a generation without records.
@@ -202,8 +199,18 @@ func Initialize(ctx context.Context, store objectstore.Store, keys, escrow Keys,
 	return r.CheckGeneration(ctx)
 }
 
+// ReplaceStartPositions adds a record with startPositions to the generation root. enableID is as for Initialize.
+func ReplaceStartPositions(ctx context.Context, store objectstore.Store, keys Keys, root layout.Root, enableID uint64, startPositions []protocol.ChainPosition) error {
+	r, err := OpenLatest(ctx, store, keys, root)
+	if err != nil {
+		return err
+	}
+	r.generation.StartPositions = startPositions
+	return r.writeGenerationRecords(ctx, r.generationKey.Number+1, enableID)
+}
+
 func (r *Repository) writeGenerationRecords(ctx context.Context, sequence, enableID uint64) error {
-	for index := range uint64(generationCopyCount) {
+	for index := range uint64(metadataCopyCount) {
 		r.generationKey = layout.Key{Kind: layout.KindGeneration, Number: sequence, Attempt: enableID + index}
 		if err := r.WriteJSON(ctx, r.generationKey, r.generation); err != nil {
 			return err

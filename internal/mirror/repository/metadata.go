@@ -10,6 +10,20 @@ import (
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 )
 
+// metadataCopyCount objects hold each generation record, map, revocation list and projection, because a restore depends on every one of those.
+const metadataCopyCount = 2
+
+// WriteMetadata is Write for each copy of a map, a revocation list or a projection. They have consecutive attempts.
+func (r *Repository) WriteMetadata(ctx context.Context, key layout.Key, content []byte) error {
+	for range metadataCopyCount {
+		if err := r.Write(ctx, key, content); err != nil {
+			return err
+		}
+		key.Attempt++
+	}
+	return nil
+}
+
 // ReadProjection returns the projection that key names.
 func (r *Repository) ReadProjection(ctx context.Context, key layout.Key) (projection *cluster.Projection, err error) {
 	err = r.Read(ctx, key, func(content []byte) (err error) {
@@ -56,7 +70,7 @@ func (r *Repository) ReadRevocationList(ctx context.Context, key layout.Key) (li
 	return list, err
 }
 
-// ListAuthorities returns the records of the authorities that the agents of any generation in r have trusted.
-func (r *Repository) ListAuthorities(ctx context.Context) ([]Entry, []InaccessibleGeneration, error) {
-	return r.listAccessible(ctx, r.listAllGenerations(), layout.KindAuthority.Prefix())
+// ListInAllGenerations is ListAccessible for a kind that is not inherited, but means the same in every generation: an authority or a revocation list.
+func (r *Repository) ListInAllGenerations(ctx context.Context, kind layout.Kind) ([]Entry, []InaccessibleGeneration, error) {
+	return r.listAccessible(ctx, r.listAllGenerations(), kind.Prefix())
 }

@@ -55,7 +55,7 @@ func TestOptionalRecordsAreReadable(t *testing.T) {
 	if actual := source.FindStartPosition(1); actual != fixtureStart {
 		t.Errorf("start position = %+v, expected %+v", actual, fixtureStart)
 	}
-	authorities, _, err := source.ListAuthorities(ctx)
+	authorities, _, err := source.ListInAllGenerations(ctx, layout.KindAuthority)
 	if err != nil || len(authorities) != 1 || authorities[0].Key != fixtureAuthority {
 		t.Errorf("authorities = %+v, %v; expected %v", authorities, err, fixtureAuthority)
 	}

@@ -57,6 +57,14 @@ func (r *Repository) FindParent() uint32 {
 	return r.generation.Ancestors[0]
 }
 
+// IsRestoreOf reports whether a record of generation shows that a site was restored into it from ancestor.
+func (r *Repository) IsRestoreOf(ctx context.Context, generation, ancestor uint32) bool {
+	other := *r
+	other.Root.Generation = generation
+	records, err := other.listGenerationRecords(ctx)
+	return err == nil && other.loadFirstRecord(ctx, records) == nil && slices.Contains(other.generation.Ancestors, ancestor)
+}
+
 // IncludeOtherGenerations returns a view of r that also lists the logs of the store's other generations (R36). A log is
 // named by its epoch's checksum and written by one process, so its bytes are the same in each. They say nothing about its length.
 func (r *Repository) IncludeOtherGenerations(ctx context.Context) (*Repository, error) {
@@ -100,7 +108,7 @@ func (r *Repository) listAccessible(ctx context.Context, generations []uint32, d
 	return entries, inaccessible, nil
 }
 
-// ListOtherEpochs returns, for each earlier generation that IncludeOtherGenerations has added, the keys of a chain's projections.
+// ListOtherEpochs returns, for each earlier generation that IncludeOtherGenerations has added, the latest first, the keys of a chain's projections.
 func (r *Repository) ListOtherEpochs(ctx context.Context, chainID uint32) (epochs [][]Entry, inaccessible []InaccessibleGeneration, err error) {
 	for _, generation := range r.otherGenerations {
 		if generation > r.Root.Generation {

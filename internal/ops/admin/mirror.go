@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -23,10 +24,12 @@ type MirrorRequest struct {
 	Agents           []cluster.MirrorAgent
 	// StartsGeneration leaves the store's current generation as it is, and starts the next one.
 	StartsGeneration bool
+	// Timeout bounds the wait for the servers to leave the earlier generation.
+	Timeout time.Duration
 }
 
 // PrepareMirror checks the cluster and the store, and returns the change that enables the mirror.
-// Unless isDryRun, it writes the generation's record and reads that back with each key.
+// Unless isDryRun, it writes the generation's record and reads that back with each key, and ends the generation that a new one replaces.
 func (s *Session) PrepareMirror(ctx context.Context, request MirrorRequest, isDryRun bool) (Change, error) {
 	m, err := s.FetchClusterMap(ctx)
 	if err != nil {
@@ -46,16 +49,41 @@ func (s *Session) PrepareMirror(ctx context.Context, request MirrorRequest, isDr
 	// A new generation accepts only the losses that precede it.
 	var startPositions []protocol.ChainPosition
 	if stored > 0 && mirror.Generation > stored {
-		startPositions, err = agent.ConfirmStartPositions(ctx, agent.Config{Token: s.config.Token, Runtime: platform.System{}, Network: s.network}, m)
-		if err != nil {
-			return Change{}, fmt.Errorf("a new generation needs the position of every chain, so start or restore its servers first: %w", err)
+		if startPositions, err = s.confirmStartPositions(ctx, m); err != nil {
+			return Change{}, err
 		}
 	}
 	change := Change{Plan: func(snapshot Snapshot) (*Plan, error) { return PlanEnableMirror(snapshot, mirror) }}
 	if _, err := s.Apply(ctx, Change{Plan: change.Plan, IsDryRun: true}); err != nil || isDryRun {
 		return change, err
 	}
-	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, mirror.EnableID, startPositions...)
+	if err := repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, mirror.EnableID, startPositions...); err != nil || startPositions == nil {
+		return change, err
+	}
+	// The earlier generation confirms further appends until every server has left it, so the positions are taken again after that.
+	plan, err := s.Apply(ctx, change)
+	if err != nil {
+		return Change{}, err
+	}
+	if err = s.WaitUntilComplete(ctx, plan, request.Timeout, func(string) {}); err == nil {
+		startPositions, err = s.confirmStartPositions(ctx, plan.Next)
+	}
+	// Another ID makes the agents read the generation's record again.
+	if mirror.EnableID = (platform.System{}).Uint64(); err == nil {
+		err = repository.ReplaceStartPositions(ctx, request.Store, request.Keys, root, mirror.EnableID, startPositions)
+	}
+	if err != nil {
+		return Change{}, fmt.Errorf("generation %d has started, but does not cover the appends during this command, so repeat that: %w", mirror.Generation, err)
+	}
+	return change, nil
+}
+
+func (s *Session) confirmStartPositions(ctx context.Context, m *cluster.Map) ([]protocol.ChainPosition, error) {
+	positions, err := agent.ConfirmStartPositions(ctx, agent.Config{Token: s.config.Token, Runtime: platform.System{}, Network: s.network}, m)
+	if err != nil {
+		return nil, fmt.Errorf("a new generation needs the position of every chain, so start or restore its servers first: %w", err)
+	}
+	return positions, nil
 }
 
 // checkGenerationIsContained refuses to continue a generation that m does not name, unless m contains its map (R34).

@@ -33,6 +33,9 @@ func (r *Restore) selectSource(ctx context.Context, target Site) (*recovery.Insp
 	if s.latestKeys, err = r.openLatestKeys(ctx, roots); err != nil {
 		return nil, nil, err
 	}
+	if target.Generation > 0 && len(roots) > 0 && roots[0].Generation > target.Generation {
+		r.Warn(fmt.Errorf("--generation %d gives up the epochs and the cluster maps of the later generations, through %d", target.Generation, roots[0].Generation))
+	}
 	if target.Generation > 0 || len(roots) == 0 {
 		return s.inspectGeneration(ctx, max(target.Generation, 1))
 	}
