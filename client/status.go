@@ -118,6 +118,8 @@ type ProvisionalSeal struct {
 	Commands []string `json:"commands"`
 	// IsLost is true if every member was declared lost, or lost a log disk, before it reported. The appends after Length are then lost.
 	IsLost bool `json:"lost,omitempty"`
+	// MayBeMirrored is true if the chain has a mirror, from which the log was not restored yet.
+	MayBeMirrored bool `json:"may_be_mirrored,omitempty"`
 	// HasWitness is true if the chain's only member has run since that epoch. Any second server then makes the seal final.
 	HasWitness bool `json:"has_witness,omitempty"`
 }
@@ -166,6 +168,7 @@ func describeSeal(chain *cluster.Chain, projection *cluster.Projection, seal clu
 		return report != nil && report.Projection.ID() == projection.ID() && slices.Contains(report.LostEpochs, seal.Epoch)
 	})
 	survivor := reports[projection.Head().Name]
+	described.MayBeMirrored = survivor != nil && survivor.Mirror != nil && chain.Gap.FindLog(seal.Epoch) == nil
 	described.HasWitness = !projection.IsWritable() && survivor != nil && slices.Contains(survivor.WitnessedEpochs, seal.Epoch)
 	switch {
 	case described.HasWitness:

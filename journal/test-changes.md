@@ -369,3 +369,11 @@ The reader itself wrote the narrower exemption and the two checks of the head, s
 | --- | --- |
 | The case `slow-link` of `TestScenarioAtALimit` became `TestSlowLinkAtALimit`, which [runs alone](bugs/slow-link-test-shares-its-process.md) | The same scenario, options and limits |
 | Four tests that read raw frames skip notices with `clustertest.ReadResponse` | The same assertions. `TestConnectionWithoutValidTokenIsClosed` would have looped for ever after a notice, and its requests now have a call ID |
+
+## The mirror stores its metadata twice
+
+| Change | Why it is as strict |
+| --- | --- |
+| Five lists of expected uploads in `internal/mirror/agent` have each map and projection twice | They are still exact, and in order |
+| `TestSiteRestoreRefusesAForkedOrDamagedHistory` damages both copies | `TestR36RestoreNeedsOneCopyOfEachMapAndProjection` covers one |
+| `TestRestoreNamesAPackWhoseStartOrEndIsDamaged` also damages the pack's record | `TestRestoreReturnsAPackWhoseStartOrEndIsDamaged` requires every blob if that is intact |

@@ -66,19 +66,19 @@ func verifyReplicas(env *environment, store *client.Client) ([]client.VerifyResu
 	})
 }
 
-// verifyReport is a server's result and, if that has unrepaired bytes, the losses of its chain.
+// verifyReport is a server's result and, if that has unrepaired bytes or lost epochs, the losses of its chain.
 type verifyReport struct {
 	client.VerifyResult
 	Lost *client.Losses `json:"lost,omitempty"`
 }
 
 // addLosses returns the reports of results, and the description of their losses. unprovenError is set
-// if a server cannot read its copies, so that the unrepaired bytes may be intact.
+// if a server cannot read its copies, or the mirror may have them, so that the unrepaired bytes and the lost epochs may be intact.
 func addLosses(env *environment, store *client.Client, results []client.VerifyResult) (reports []verifyReport, lines []string, unprovenError error) {
 	lossesByChain := map[int]*client.Losses{}
 	for _, result := range results {
 		report := verifyReport{VerifyResult: result}
-		if result.UnrepairedBytes > 0 {
+		if result.UnrepairedBytes > 0 || len(result.LostEpochs) > 0 {
 			if _, isListed := lossesByChain[result.Chain]; !isListed {
 				losses, err := store.ListLosses(env.ctx, result.Chain)
 				if errors.Is(err, protocol.Unavailable) {

@@ -282,6 +282,23 @@ func TestRestoreOfAReinstalledChain(t *testing.T) {
 	c.finishRestore(0)
 }
 
+func TestReinstalledChainReportsNoLossOfWhatTheMirrorHas(t *testing.T) {
+	t.Parallel()
+	c := startMirroredCluster(t, deploymenttest.Config{})
+	servers := c.listChainServers(0)
+	c.runShell("echo blob | chainstore append lab/log && chainstore mirror wait")
+	c.Kill(servers...)
+	c.eraseDisks(servers...)
+	c.formatAndStart(servers...)
+	c.WaitUntil(func() error {
+		if output, _ := c.TryProgram("chainstore", "status"); !strings.Contains(output, "mirror restore --chain 0") {
+			return fmt.Errorf("status = %s, expected the advice to restore the chain", output)
+		}
+		return nil
+	})
+	c.ExpectFailure("unavailable: ", "verify")
+}
+
 func TestSyncStoresAgainWhatARestoreHasLost(t *testing.T) {
 	t.Parallel()
 	c := startMirroredCluster(t, deploymenttest.Config{})

@@ -91,6 +91,20 @@ func TestR36RestoreGivesUpALostRevocationListOnlyIfAccepted(t *testing.T) {
 	})
 }
 
+// An agent of v0.6 stores the map that disables the mirror.
+func TestSiteIsRestoredFromAMapWithoutAMirror(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		blob := s.appendBlob("blob")
+		s.mirrorEverything()
+		disabled := s.readMap().Next()
+		disabled.Mirror = nil
+		s.storeMetadata(1, disabled, s.readHistory())
+		s.finishSiteRestore(s.newRestore(), admin.Site{ClusterID: clusterID, Servers: s.replaceMachines(true)})
+		s.sendRead(blob).expectData("blob")
+	})
+}
+
 func TestR36RestoreAdvisesTheGenerationThatTheClusterUsedLast(t *testing.T) {
 	t.Parallel()
 	for _, isAbandoned := range []bool{false, true} {

@@ -16,6 +16,8 @@ var ErrNoMap = errors.New("it has no cluster map")
 
 // Site is a consistent state of a whole cluster that one generation can restore.
 type Site struct {
+	// Generation is the inspected one. A map that v0.6 has stored in it may name another, or none.
+	Generation uint32
 	// Map succeeds the mirror's latest. It still has the old servers, but has each chain's Gap, and only the handovers and losses of Histories.
 	Map             *cluster.Map
 	RevocationLists []*cluster.RevocationList
@@ -47,7 +49,7 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 	if err != nil {
 		return nil, err
 	}
-	site := &Site{Map: stored.Next(), HasRun: i.repository.FindParent() == 0}
+	site := &Site{Generation: i.repository.Root.Generation, Map: stored.Next(), HasRun: i.repository.FindParent() == 0}
 	for chainID := range lastEpochs {
 		if int(chainID) >= len(stored.Chains) {
 			return nil, protocol.Errorf(protocol.InvalidArgument, "--last-epoch names a chain that the mirror's map lacks, expected 0 to %d", len(stored.Chains)-1)

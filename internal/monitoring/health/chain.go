@@ -239,6 +239,9 @@ func describeSeals(c *Chain) (texts []string) {
 			text = appendAdvice(text, "If no other server of the chain can start, bring in a spare with `chainstore admin replace`.")
 		case seal.IsLost:
 			text += fmt.Sprintf("its members %s or their log disks were declared lost, and with them every append after log offset %d", joinNames(seal.PendingMembers), seal.Length)
+			if seal.MayBeMirrored {
+				text = appendAdvice(text, "The mirror may have those appends. First restore them:", fmt.Sprintf("chainstore mirror restore --chain %d --store STORE --key-file KEY --powered-off", c.ID))
+			}
 			text = appendAdvice(text, "Find out from the clients' records what is lost. This lets it read as absent, and its names take other bytes:")
 			text = appendAdvice(text, seal.Commands...)
 		case len(seal.Commands) == 0 && c.hasUnformattedDisk():

@@ -94,7 +94,7 @@ func checkAuthorityIsNew(target Site, site *recovery.Site) error {
 }
 
 func (p *Plan) describeSite(site *recovery.Site) {
-	p.addEffect("the source is generation %d of the mirror, with cluster map version %d", site.Map.Mirror.Generation, site.Map.Version-1)
+	p.addEffect("the source is generation %d of the mirror, with cluster map version %d", site.Generation, site.Map.Version-1)
 	if site.Checkpoint != nil {
 		p.addEffect("the last checkpoint is from %s; everything that was acknowledged before it is restored, except for the lost ranges below", site.Checkpoint.Time.Format(time.RFC3339))
 	}
