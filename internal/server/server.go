@@ -152,7 +152,7 @@ func New(config Config) (*Server, error) {
 	s.head = head.New(head.Config{
 		Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Epochs: s.epochs, Finder: s.finder, Appends: &s.appends,
 		SpaceLevel: s.manager.SpaceLevel, HasForwardSpace: s.manager.HasForwardSpace, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,
-		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent, Quotas: s.quotas,
+		HasUnwritableMember: s.manager.HasUnwritableMember, Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent, Quotas: s.quotas,
 	})
 	s.tail = tail.New(tail.Config{
 		Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Pacer: s.transport.Admission.Reads, Reads: &s.reads,

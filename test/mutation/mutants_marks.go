@@ -62,7 +62,7 @@ var _ = registerMutants([]mutant{
 		{"storage/mark/set.go", "if err != nil {\n\t\tw.closeFile()", "if false {\n\t\tw.closeFile()"},
 	}},
 	{"P5", "A hung mark is no hung disk", nameScript("TestP5MemberWhoseMarkHangsIsRemoved"), []edit{
-		{"server/manager/heartbeat.go", "if marks.RunningSince.IsZero() || view.Replica.IsMarking() {", "if false {"},
+		{"server/manager/heartbeat.go", ", measureLatency(view.MarkWrites.Activity()))", ")"},
 	}},
 
 	{"R11", "A final seal ignores the marks", nameScript("TestR11MarkedWriteWithALostSectorIsNotUnwritten"), []edit{

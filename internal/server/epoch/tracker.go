@@ -15,16 +15,19 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// View is a server's state in one epoch. Only its replica and its visibility change.
+// View is a server's state in one epoch. Only its replica, its timers and its visibility change.
 type View struct {
 	History *cluster.History
 	// Projection is the last of History. It is nil before epoch 1.
 	Projection *cluster.Projection
 	// Replica is nil unless this process has served in the epoch.
 	Replica *replication.Replica
+	// LogWrites and MarkWrites time the writes of Replica. Those of Config cover every epoch.
+	LogWrites, MarkWrites stats.DiskTimer
 
 	visibility visibility
 }
@@ -232,7 +235,7 @@ func (t *Tracker) publishView(history *cluster.History) *View {
 	t.sealedAt = time.Time{}
 	if view.Projection.HasProcess(t.Name, t.Incarnation) {
 		if t.sealedThrough < view.Projection.Epoch {
-			view.Replica = t.startReplica(view.Projection)
+			view.Replica = t.startReplica(view)
 			t.replicas[view.Projection.ID()] = view.Replica
 		} else {
 			t.sealedAt = t.Runtime.Now()
@@ -244,7 +247,8 @@ func (t *Tracker) publishView(history *cluster.History) *View {
 	return view
 }
 
-func (t *Tracker) startReplica(projection *cluster.Projection) *replication.Replica {
+func (t *Tracker) startReplica(view *View) *replication.Replica {
+	projection := view.Projection
 	if projection.HasMarks() && projection.IsWritable() {
 		t.Store.CreateMarkFiles(projection.ID())
 	}
@@ -252,10 +256,14 @@ func (t *Tracker) startReplica(projection *cluster.Projection) *replication.Repl
 		Projection: projection, Index: projection.FindMember(t.Name), Sizes: t.Sizes, IngestLimit: t.IngestLimit,
 		Runtime: t.Runtime, Network: t.Network, Logger: t.Logger,
 		WriteBatches: func(batches []*batch.Batch) error {
-			return t.LogWrites.Measure(t.Runtime, func() error { return t.Store.Write(batches) })
+			return t.LogWrites.Measure(t.Runtime, func() error {
+				return view.LogWrites.Measure(t.Runtime, func() error { return t.Store.Write(batches) })
+			})
 		},
 		WriteMark: func(offset uint64) error {
-			return t.MarkWrites.Measure(t.Runtime, func() error { return t.Store.WriteMark(projection.ID(), offset) })
+			return t.MarkWrites.Measure(t.Runtime, func() error {
+				return view.MarkWrites.Measure(t.Runtime, func() error { return t.Store.WriteMark(projection.ID(), offset) })
+			})
 		},
 		OnFailure: func(err error) {
 			t.Logger.Error("log write failed", "epoch", projection.Epoch, "error", err)

@@ -31,6 +31,8 @@ type Config struct {
 	SpaceLevel func() protocol.SpaceLevel
 	// HasForwardSpace reports whether every member stores a forward, even at protocol.SpaceExhausted.
 	HasForwardSpace func() bool
+	// HasUnwritableMember reports whether a member has no log disk that takes writes.
+	HasUnwritableMember func() bool
 	// IsHandoverImminent reports whether the slots are likely to get another owner within seconds.
 	IsHandoverImminent func() bool
 	// FillMembers returns once every member of view holds what request names. Otherwise it joins one error per failed member.

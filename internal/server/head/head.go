@@ -140,6 +140,10 @@ func (h *Head) checkRole(view *epoch.View) error {
 }
 
 func (h *Head) submitWrite(w *Write) error {
+	if err := h.checkLogDisks(w.view); err != nil {
+		h.refuseAfterConfirmation(w, err)
+		return nil
+	}
 	isSmallMetadata := w.Kind == record.KindRedirect || w.Kind == record.KindObject && w.Length <= fullChainManifestBytes
 	// A key leaves an exhausted owner with its slot, but it leaves the target of a forward only by another forward.
 	mayUseMargin := w.IsForward && w.Hop > 0 && h.HasForwardSpace()
@@ -200,6 +204,14 @@ func (h *Head) refuseAfterConfirmation(w *Write, refusal error) {
 	})
 }
 
+// checkLogDisks keeps writes out of an epoch that was formed for reads, because no server of the chain can store a batch.
+func (h *Head) checkLogDisks(view *epoch.View) error {
+	if h.HasUnwritableMember() {
+		return protocol.Errorf(protocol.Unavailable, "a member of chain %d has no writable log disk", view.Projection.Chain)
+	}
+	return nil
+}
+
 func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
 	if level := h.SpaceLevel(); level == protocol.SpaceExhausted || level == protocol.SpaceFull && !isSmallMetadata {
 		return newNoSpaceError(view)
@@ -221,14 +233,14 @@ func (h *Head) CheckSpace(id cluster.EpochID) (chain uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return view.Projection.Chain, cmp.Or(h.Epochs.Confirm(view), h.checkSpaceLevel(view, false))
+	return view.Projection.Chain, cmp.Or(h.Epochs.Confirm(view), h.checkLogDisks(view), h.checkSpaceLevel(view, false))
 }
 
 // MeasureLoad returns the state of the write path. A server that is not the serving head
-// of a writable epoch reports a stall.
+// of an epoch that takes writes reports a stall.
 func (h *Head) MeasureLoad() protocol.Load {
 	view := h.Epochs.View()
-	if !view.IsServing() || !view.Projection.IsWritable() || !view.Replica.IsHead() {
+	if !view.IsServing() || !view.Projection.IsWritable() || !view.Replica.IsHead() || h.HasUnwritableMember() {
 		return protocol.Load{IsStalled: true}
 	}
 	load := view.Replica.MeasureLoad()

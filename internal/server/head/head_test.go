@@ -79,7 +79,7 @@ func newFixture(t *testing.T) *fixture {
 	f.write.Record = record.Record{Kind: record.KindAppend, Name: "prefix", Length: 4, Checksum: checksum.Compute(f.write.Payload), Request: record.RequestID{Sequence: 5}}
 	f.head = New(Config{
 		Name: "a", Runtime: platform.System{}, Logger: servertest.Logger, Epochs: &f.fakeEpochs, Finder: &f.fakeFinder, Appends: &stats.Operations{},
-		SpaceLevel:  func() protocol.SpaceLevel { return f.spaceLevel },
+		SpaceLevel: func() protocol.SpaceLevel { return f.spaceLevel }, HasUnwritableMember: func() bool { return false },
 		FillMembers: func(*epoch.View, protocol.FillRequest) error { return f.fillError },
 		Slots:       &f.fakeSlots, Quotas: &f.quotas, IsHandoverImminent: func() bool { return f.isHandoverImminent },
 	})

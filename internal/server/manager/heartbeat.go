@@ -66,12 +66,8 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	}
 	if heartbeat.IsServing {
 		heartbeat.Watermark = view.Replica.Watermark()
-		if writes.RunningSince.IsZero() || view.Replica.IsWriting() {
-			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
-		}
-		if marks.RunningSince.IsZero() || view.Replica.IsMarking() {
-			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(marks))
-		}
+		// A write of an earlier epoch, running or finished, delays no commit of this one.
+		heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(view.LogWrites.Activity()), measureLatency(view.MarkWrites.Activity()))
 	} else if !writes.RunningSince.IsZero() || !marks.RunningSince.IsZero() {
 		// Probation waits for the last log write. After a successful test write, a chain that lacks a second member still admits this server.
 		if !heartbeat.IsProbeValid {

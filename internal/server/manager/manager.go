@@ -41,6 +41,7 @@ type Manager struct {
 	probes             stats.DiskTimer
 	ownSpaceLevel      atomic.Uint32
 	isRefusingForwards atomic.Bool
+	isLogUnwritable    atomic.Bool
 	hasLateTimer       atomic.Bool
 	ownIngestLimit     atomic.Pointer[uint64]
 	// certificate is nil without TLS.
@@ -92,6 +93,14 @@ func (m *Manager) HasForwardSpace() bool {
 
 func refusesForwards(heartbeat *protocol.Heartbeat) bool {
 	return heartbeat.Space == protocol.SpaceExhausted && !heartbeat.HasForwardSpace
+}
+
+// HasUnwritableMember reports whether a member can store no batch, so that a write would end the epoch.
+func (m *Manager) HasUnwritableMember() bool {
+	projection := m.Epochs.View().Projection
+	return m.isLogUnwritable.Load() || slices.ContainsFunc(m.Topology.Snapshot().Peers, func(peer *topology.Peer) bool {
+		return peer.LastHeartbeat().IsLogUnwritable && projection.FindMember(peer.Name) >= 0
+	})
 }
 
 // IngestLimit returns the lowest limit of a member in bytes per second, or nil if none has one.
@@ -150,6 +159,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	m.monitor.RecordReply(own)
 	m.ownSpaceLevel.Store(uint32(own.Space))
 	m.isRefusingForwards.Store(refusesForwards(&own))
+	m.isLogUnwritable.Store(own.IsLogUnwritable)
 	for _, peer := range snapshot.Peers {
 		if m.heartbeatSignals[peer] == nil {
 			signal := m.Epochs.Subscribe()

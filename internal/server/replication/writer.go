@@ -130,20 +130,6 @@ func (r *Replica) writeGroup(batches []*batch.Batch) error {
 	return err
 }
 
-// IsMarking reports whether the write of a mark is running.
-func (r *Replica) IsMarking() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.isMarking
-}
-
-// IsWriting reports whether a write of batches is running.
-func (r *Replica) IsWriting() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.isWriting
-}
-
 // WaitForWriter waits until a sealed replica has finished its last write of batches. No receipt rests on a mark that is still running.
 func (r *Replica) WaitForWriter(timeout time.Duration) bool {
 	r.mutex.Lock()
