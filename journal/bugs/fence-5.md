@@ -1,4 +1,4 @@
-# fence-5: Slow syncs of the registry kept a broken chain down (partly open)
+# fence-5: Slow syncs of the registry kept a broken chain down
 
 Found by a model acting as a tester. With 1 s per sync and a killed member, 4 of 6 runs had no append in 60 s. 785233b needed about 4 s.
 
@@ -30,3 +30,29 @@ A longer election timeout was not tried, because it delays every failover of the
 and 6.3 to 12.8 s in the others. After it, 8 of 8 runs took 3.1 to 5.2 s. A leader that fails for another reason is still not replaced: a voter syncs its vote before it answers, and the candidate gives up after at most 1 s.
 etcd has no way to change that timeout while it runs.
 The script therefore now pauses each registry node for 2 s first, and had no append in 60 s in 3 of 3 runs.
+
+## The election
+
+| Option | Result |
+| --- | --- |
+| A longer election timeout | Not built: every failover of the registry would take 2 to 4 s or more, and a restart of all nodes six times that |
+| A longer one on a single node | Not built: that node ignores votes for as long after its last leader, and a fast candidate keeps resetting its timer |
+| Restart etcd with a longer timeout once elections fail | Not built: a stop and a start take over ten of the slow syncs |
+| A long timeout, and a failure detector that sends `MsgTimeoutNow` | Not built: it bypasses Raft's pre-vote, and repeats the library's detection |
+| **Slow the ticker of a candidate whose term is not the first since the last leader** | Chosen |
+
+**Fix.** Such a candidate waits 5 to 10 s for its votes instead of 0.5 to 1 s. Followers, pre-candidates and leaders keep their speed. Pre-vote lets a term rise only with a quorum,
+so an outage alone slows nothing. etcd does not export its ticker, so `findRaftClock` reads two fields by reflection, and a test fails if an upgrade of etcd changes them.
+
+**Result** of the script, on three shared cores. The time is from the kill of a member to the next receipt.
+
+| Sync | Before | After |
+| --- | --- | --- |
+| 1.0 s | | 3.8 s |
+| 1.6 s | None in 60 s | 6.2, 7.4 and 7.4 s |
+| 2.5 s | | 12.3 s |
+| 4.0 s | | 22.3 s: an election and an epoch change are about six syncs in sequence |
+
+**Tests.** `TestOnlyACandidateAfterAFailedElectionTicksSlowly` and `TestRaftClockIsThatOfTheServer`. The script stays among the fixed bugs of `test/knownbugs`.
+
+**Cost.** Each node reads its Raft status 20 times per second. If two elections in sequence split the vote between the only two nodes that run, the third starts after 5 to 10 s.

@@ -76,6 +76,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	comparison.Go(func() { divergence <- n.waitForDivergence(ctx, etcd.Server) })
 	comparison.Go(func() { n.scrubWAL(ctx, etcd.Server) })
 	comparison.Go(func() { n.renewStamps(ctx, etcd.Server) })
+	comparison.Go(func() { findRaftClock(etcd.Server).paceElections(ctx) })
 	exclusion := make(chan struct{})
 	clientFailure := make(chan error, 1)
 	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()

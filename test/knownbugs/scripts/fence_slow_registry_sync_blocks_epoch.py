@@ -1,4 +1,4 @@
-"""While each sync of the registry nodes takes --delay seconds, they elect no successor of a leader that has paused, so a chain whose member dies gets no new epoch.
+"""While each sync of the registry nodes takes --delay seconds, they must elect a successor of a leader that has paused, so that a chain whose member dies gets a new epoch.
 
 strace delays fdatasync, which needs root. --delay 0 is the control.
 """
