@@ -73,9 +73,6 @@ func (c *lostRangeCommand) Run(env *environment) error {
 
 func (c *lostRangeCommand) planChange(env *environment, session *admin.Session, s admin.Snapshot) (*admin.Plan, error) {
 	plan, err := admin.PlanDeclareRangesLost(s, c.Chain, c.WaiveProof)
-	if err == nil && c.WaiveProof {
-		err = session.CheckWaiverSupport(env.ctx, s, plan, c.Chain)
-	}
 	if err != nil {
 		return nil, err
 	}

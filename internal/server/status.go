@@ -8,7 +8,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/manager"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -53,7 +52,7 @@ func (s *Server) Status() protocol.ServerStatus {
 			RegistryRequests: s.registry.RequestCount(),
 		},
 	}
-	status.IsFull = manager.DeductRestore(health, snapshot.Chain, deficit.ReportMissingBytes(), status.UnarchivedBytes).IsFull
+	status.IsFull = s.manager.DeductMissingBytes(health, snapshot.Chain, deficit.ReportMissingBytes()).IsFull
 	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = s.appends.Snapshot()
 	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
 	for index, disk := range status.Disks {

@@ -50,7 +50,6 @@ var openBugs = []bug{
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "record-11", script: "go_test_shows_open_bug", argument: "./test/rules TestChainServesIfTheRegistryFailsDuringAnOptionalChange", isDeterministic: true, isSlow: true},
-	{id: "fence-5", script: "fence_slow_registry_sync_blocks_epoch", isSlow: true, needs: "strace"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "marker-1", script: "marker_repeated_old_uploads_are_refused", needs: "b6cd9d4"},
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
@@ -72,8 +71,6 @@ var openBugs = []bug{
 	{id: "growth-3", script: "growth_http_read_fills_server_disk", isSlow: true, needs: "modules tmpfs"},
 	{id: "growth-5", script: "clients_sync_many_files_exceeds_memory_limit", isSlow: true},
 	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
-	{id: "downgrade-1", script: "operate_registry_refuses_own_data_after_downgrade", isSlow: true, needs: "2f5e6884"},
-	{id: "downgrade-2", script: "operate_downgrade_after_waiver_refuses_new_names", isSlow: true, needs: "2f5e6884"},
 	{id: "rebuild-1", script: "operator_rebuild_lost_refused_after_restart", isSlow: true},
 	{id: "fill-1", script: "core_hung_read_blocks_repeated_append", isSlow: true, needs: "modules fuse"},
 	{id: "unstarted-1", script: "ledger2_unstarted_chain_blocks_reads_without_registry", isSlow: true},
@@ -92,10 +89,10 @@ var openBugs = []bug{
 	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
 	{id: "uplink-1", unreproduced: "no script is written yet"},
 	{id: "slow-tail-1", unreproduced: "the case slow-tail of benchmarks/streams.sh shows it"},
-	{id: "found-35", unreproduced: "no script is written yet"},
 }
 
 // fixedBugs keep their scripts, which must exit with 0, because no faster test shows their effect.
 var fixedBugs = []bug{
+	{id: "fence-5", script: "fence_slow_registry_sync_blocks_epoch", isSlow: true, needs: "strace"},
 	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
 }

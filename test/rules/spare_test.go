@@ -6,9 +6,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // addSpares lets spares replace a server that is away for observationDuration.
@@ -112,5 +115,39 @@ func TestSpareWithoutTheRegistryJoinsItsChain(t *testing.T) {
 		s.c.kill()
 		s.sleep(observationDuration)
 		s.waitForMembers(s.a, s.b, spare)
+	})
+}
+
+// limitFreeSpace leaves each disk of m its margin and headroomBytes.
+func (m *machine) limitFreeSpace(headroomBytes uint64) {
+	for _, directory := range diskDirectories {
+		m.disks.SetCapacity(directory, m.disks.UsedBytes(directory)+reserveBytes+headroomBytes)
+	}
+	m.script.sleep(3 * time.Second) // The server measures its free space.
+}
+
+func TestSpareThatCannotHoldTheChainIsSkipped(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		small, large := s.addMachine("d"), s.addMachine("e")
+		s.appendBlob(strings.Repeat("x", 2<<20))
+		small.limitFreeSpace(512 << 10)
+		expectEqual(s, "d is full", small.getStatus().IsFull, false)
+		s.addSpares(small, large)
+		s.c.kill()
+		s.sleep(observationDuration)
+		s.waitForMembers(s.a, s.b, large)
+	})
+}
+
+func TestSpaceThatARepairNeedsTakesNoAppend(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.configureStore = func(config *storage.Config) { config.SegmentBytes = 64 << 10 }
+		s.runWithoutC(func() { s.appendBlob(strings.Repeat("x", 2<<20)) })
+		s.c.limitFreeSpace(512 << 10)
+		s.sendWrite(s.newAppend("refused")).expectError(protocol.NoSpace)
+		s.c.limitFreeSpace(2 << 20)
+		s.appendBlob("stored")
 	})
 }

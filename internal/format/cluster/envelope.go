@@ -19,6 +19,8 @@ const (
 	MirrorFormat = 4
 	// MarkFormat added the logs with persist marks, in the same release.
 	MarkFormat = MirrorFormat
+	// WaiverFormat excludes the servers that ignore the waivers of a projection.
+	WaiverFormat = MirrorFormat
 	// LatestFormat is the newest format that this release reads.
 	LatestFormat = MirrorFormat
 )

@@ -103,7 +103,7 @@ func (s Snapshot) checkStopped(server cluster.Server) error {
 func (s Snapshot) predictReplacement(m *cluster.Map, name string) string {
 	chain := m.FindChain(name)
 	staying := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return server.State == cluster.ServerRetiring })
-	spares := slices.DeleteFunc(m.SelectSpares(chain, name), func(spare cluster.Server) bool { return s.checkUnused(spare) != nil })
+	spares := slices.DeleteFunc(m.SelectSpares(chain, name), func(spare cluster.Server) bool { return s.checkReplacement(chain, spare) != nil })
 	switch {
 	case len(staying) >= cluster.ReplicaCount:
 		return "it already has a replacement"
@@ -112,7 +112,7 @@ func (s Snapshot) predictReplacement(m *cluster.Map, name string) string {
 	case len(spares) > 0 && m.ReplaceServer(name, spares[0]) == nil:
 		return fmt.Sprintf("spare %s replaces it automatically", spares[0].Name)
 	}
-	return "no spare is running on a host outside the chain: one that starts, or that `chainstore admin add-spare` adds, replaces it automatically"
+	return "no spare is running on a host outside the chain with space for its data: one that starts, or that `chainstore admin add-spare` adds, replaces it automatically"
 }
 
 // PlanDeclareDiskLost abandons a failed or missing disk of the server called
@@ -224,6 +224,7 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 	}
 	lostEpochs := s.listLostEpochs(chain)
 	if waivesProof {
+		plan.Next.MinimumFormat = max(plan.Next.MinimumFormat, cluster.WaiverFormat)
 		chain.WaivedEpochs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(chain.WaivedEpochs, lostEpochs))))
 	} else {
 		for _, epoch := range lostEpochs {

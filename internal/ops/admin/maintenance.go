@@ -173,16 +173,33 @@ func (s Snapshot) selectSpare(chain *cluster.Chain, name, spareName string) (clu
 		if index < 0 {
 			return cluster.Server{}, invalidf("%q is not one of the spares %q: run `chainstore admin add-spare` first", spareName, listNames(s.Map.Spares))
 		}
-		return s.Map.Spares[index], s.checkUnused(s.Map.Spares[index])
+		return s.Map.Spares[index], s.checkReplacement(chain, s.Map.Spares[index])
 	}
 	for _, spare := range s.Map.SelectSpares(chain, name) {
-		if s.checkUnused(spare) == nil {
+		if s.checkReplacement(chain, spare) == nil {
 			return spare, nil
 		}
 	}
 	if len(s.Map.Spares) == 0 {
 		return cluster.Server{}, refusef("the cluster has no spare: run `chainstore admin add-spare`")
 	}
-	return cluster.Server{}, refusef("none of the spares %q is running on a host outside chain %d: run `chainstore admin add-spare`, or choose one with --with",
+	return cluster.Server{}, refusef("none of the spares %q is running on a host outside chain %d, with working disks and space for its data: run `chainstore admin add-spare`, or choose one with --with",
 		listNames(s.Map.Spares), chain.ID)
+}
+
+// checkReplacement is checkUnused for a spare that must copy the data of chain.
+func (s Snapshot) checkReplacement(chain *cluster.Chain, spare cluster.Server) error {
+	if err := s.checkUnused(spare); err != nil {
+		return err
+	}
+	var dataBytes uint64
+	for _, server := range chain.UsableServers() {
+		if status := s.Statuses[server.Name]; status != nil {
+			dataBytes = max(dataBytes, status.StoredBytes)
+		}
+	}
+	if err := s.Statuses[spare.Name].CheckSpace(dataBytes); err != nil {
+		return refusef("%w", err)
+	}
+	return nil
 }

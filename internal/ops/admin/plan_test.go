@@ -91,6 +91,13 @@ func damageRange(name string, start, end uint64) fault {
 	}
 }
 
+func setSizes(chainBytes, spareBytes uint64) fault {
+	return func(s Snapshot) {
+		s.Statuses["b"].StoredBytes = chainBytes
+		s.Statuses["s"].Disks[0].AvailableBytes = spareBytes
+	}
+}
+
 func sealProvisionally(s Snapshot) {
 	commitEpoch(s, []cluster.Seal{{Epoch: 1, PendingMembers: []string{"c"}}}, "a", "b")
 }
@@ -175,6 +182,9 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"replace", nil, replace(""), "s joins chain 0, which has 3 complete copies", ""},
 		{"replace without running spare", []fault{stopServer("s")}, replace(""), "", "none of the spares"},
 		{"replace with a spare without its disk", []fault{failDisk("s")}, replace("s"), "", "failed or missing disk"},
+		{"replace with a spare that fits", []fault{setSizes(100, 100)}, replace(""), "s joins chain 0", ""},
+		{"replace with a named spare that is too small", []fault{setSizes(100, 99)}, replace("s"), "", "s has 99 bytes available, but the chain has 100"},
+		{"replace while every spare is too small", []fault{setSizes(100, 99)}, replace(""), "", "space for its data"},
 		{"replace with other than a spare", nil, replace("x"), "", "add-spare"},
 
 		{"add spare", nil, addSpare("x"), "x is a spare", ""},
@@ -190,6 +200,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"set fractional delay", nil, func(s Snapshot) (*Plan, error) { return PlanSpareDelay(s, time.Millisecond) }, "", "1ms"},
 
 		{"rebuild with lost server", []fault{omitConfirmations, stopServer("a")}, rebuild("a"), "a never joins again", ""},
+		{"rebuild with lost server beside restarted ones", []fault{omitConfirmations, stopServer("a"), restartServer("b"), restartServer("c")}, rebuild("a"), "", "last copy"},
 		{"rebuild with silent server", []fault{stopServer("a")}, rebuild(), "", "--lost a"},
 		{"rebuild with silent spare", []fault{stopServer("s")}, rebuild(), "", "--lost s"},
 		{"rebuild with lost spare", []fault{stopServer("s")}, rebuild("s"), "spare s leaves", ""},
@@ -312,6 +323,22 @@ func TestWaiverNeedsEqualDigestsFromEveryServer(t *testing.T) {
 		request, pending := s.PlanWaivers(chain)
 		if len(request.Losses) != testCase.expectedCount || !strings.Contains(pending, testCase.expectedPending) || (pending == "") != (testCase.expectedPending == "") {
 			t.Errorf("%s: losses = %v, pending = %q; expected %d and %q", name, request.Losses, pending, testCase.expectedCount, testCase.expectedPending)
+		}
+	}
+}
+
+func TestOnlyAWaiverExcludesTheServersThatWouldIgnoreIt(t *testing.T) {
+	for _, waivesProof := range []bool{false, true} {
+		snapshot := buildSnapshot()
+		for _, name := range []string{"a", "b", "c"} {
+			damageRange(name, 0, 9)(snapshot)
+		}
+		plan, err := PlanDeclareRangesLost(snapshot, 0, waivesProof)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := plan.Next.CheckReaderFormat("a", cluster.HandoverFormat) != nil; actual != waivesProof {
+			t.Errorf("waivesProof=%t: a reader of format 3 is refused = %t", waivesProof, actual)
 		}
 	}
 }

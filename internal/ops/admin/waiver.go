@@ -11,22 +11,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// CheckWaiverSupport refuses if the chain has declared ranges after plan, and a server that would ignore their waiver.
-func (s *Session) CheckWaiverSupport(ctx context.Context, snapshot Snapshot, plan *Plan, chainID uint32) error {
-	chain := &snapshot.Map.Chains[chainID]
-	if plan.Next != nil {
-		chain = &plan.Next.Chains[chainID]
-	}
-	if len(chain.LostRanges) == 0 {
-		return nil
-	}
-	err := s.requestWaivers(ctx, chain, protocol.WaiveRequest{})
-	if errors.Is(err, protocol.InvalidArgument) {
-		return refusef("a waiver needs every server of chain %d upgraded (%v)", chainID, err)
-	}
-	return err
-}
-
 func (s *Session) requestWaivers(ctx context.Context, chain *cluster.Chain, request protocol.WaiveRequest) error {
 	servers := chain.UsableServers()
 	return callInParallel(servers, func(index int) error {

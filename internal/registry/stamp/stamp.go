@@ -2,7 +2,8 @@
 //
 // The stamp is an empty file whose inode and change time no copy reproduces. Its record is stored
 // inside etcd's data, and the stamp outside, so a restore of either part separates them. The record also
-// has a committed index of etcd's log, which shows a restore of only that log.
+// has a committed index of etcd's log, which shows a restore of only that log. The stamp's name repeats
+// that index, because a release without stamps deletes the record when its node rejoins.
 //
 // Invariant: a stamp is synced before its record, and deleted only after the next one's
 // record is synced. So a power loss never causes a mismatch.
@@ -16,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -82,6 +84,17 @@ func listStamps(directory string) (names []string, err error) {
 	return names, err
 }
 
+// findHighestIndex returns the highest log index in the names of stamps, or zero if none has one.
+func findHighestIndex(names []string) (highest uint64) {
+	for _, name := range names {
+		if digits, _, hasIndex := strings.Cut(strings.TrimPrefix(name, namePrefix), "-"); hasIndex {
+			index, _ := strconv.ParseUint(digits, 10, 64) // An invalid one is zero, or exceeds every log.
+			highest = max(highest, index)
+		}
+	}
+	return highest
+}
+
 // CheckDirectory returns an error if directory has data that may be a copy. Its node must not run.
 func CheckDirectory(directory string) error {
 	if _, err := os.Stat(filepath.Join(directory, filepath.Dir(RecordPath))); errors.Is(err, fs.ErrNotExist) {
@@ -96,7 +109,12 @@ func CheckDirectory(directory string) error {
 // CheckLogIndex returns an error if the log in directory, which ends at lastIndex, is older than the stamp.
 // A majority has every committed entry, so a power loss causes this on at most a minority, which then joins.
 func CheckLogIndex(directory string, lastIndex uint64) error {
-	if stored, _ := readRecord(directory); lastIndex < stored.LogIndex {
+	stored, err := readRecord(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		names, _ := listStamps(directory) // CheckDirectory reports the error.
+		stored.LogIndex = findHighestIndex(names)
+	}
+	if lastIndex < stored.LogIndex {
 		return describeRestore(directory, fmt.Errorf("its log ends at index %d, expected at least %d", lastIndex, stored.LogIndex))
 	}
 	return nil
@@ -109,8 +127,8 @@ func describeRestore(directory string, cause error) error {
 func compareStamp(directory string) error {
 	expected, err := readRecord(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		// An earlier release wrote neither a stamp nor a record.
-		if names, listErr := listStamps(directory); len(names) == 0 {
+		// An earlier release wrote this data. If it did so after a stamp, CheckLogIndex shows that.
+		if names, listErr := listStamps(directory); len(names) == 0 || findHighestIndex(names) > 0 {
 			return listErr
 		}
 	}
@@ -195,7 +213,7 @@ func (s *Stamp) compareFile() error {
 }
 
 func (s *Stamp) replaceFile(logIndex uint64) error {
-	name := namePrefix + rand.Text()
+	name := fmt.Sprintf("%s%d-%s", namePrefix, logIndex, rand.Text())
 	file, err := os.OpenFile(filepath.Join(s.directory, name), os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err

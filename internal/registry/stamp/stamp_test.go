@@ -149,3 +149,20 @@ func FuzzRecord(f *testing.F) {
 		checkRecord(t, directory, encoded)
 	})
 }
+
+// A node of v0.5 that rejoins deletes etcd's data with the record, and leaves the stamp.
+func TestDataWithoutARecordPassesOnlyIfItsLogReachesTheStamp(t *testing.T) {
+	directory, s := createStamp(t)
+	testutil.RequireNoError(t, s.Renew(7))
+	runShell(t, directory, "rm -r data/etcd; mkdir -p data/etcd/member")
+	testutil.RequireNoError(t, CheckDirectory(directory))
+	testutil.RequireNoError(t, CheckLogIndex(directory, 7))
+	if CheckLogIndex(directory, 6) == nil {
+		t.Error("CheckLogIndex accepts index 6, expected at least 7")
+	}
+
+	runShell(t, directory, "mv data/stamp-* data/stamp-WITHOUTINDEX")
+	if CheckDirectory(directory) == nil {
+		t.Error("CheckDirectory accepts a stamp without a record and an index")
+	}
+}

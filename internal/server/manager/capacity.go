@@ -35,13 +35,17 @@ func sumAvailableBytes(disks []protocol.DiskStatus) *uint64 {
 	return &availableBytes
 }
 
-// DeductRestore returns health without the space that a chain's copy from the mirror still needs. No server
-// has those bytes, so appends that took their space would leave them unreadable. chain may be nil.
-func DeductRestore(health storage.Health, chain *cluster.Chain, missingBytes, unarchivedBytes *uint64) storage.Health {
-	if chain == nil || chain.Gap == nil || missingBytes == nil || *missingBytes == 0 {
+// DeductMissingBytes returns health without the space that a copy from a peer or the mirror still needs, so that
+// appends do not take it. chain may be nil.
+func (m *Manager) DeductMissingBytes(health storage.Health, chain *cluster.Chain, missingBytes *uint64) storage.Health {
+	if chain == nil || missingBytes == nil || *missingBytes == 0 {
 		return health
 	}
-	return health.DeductPendingBytes(*missingBytes + *cmp.Or(unarchivedBytes, new(uint64)))
+	// Unless only the mirror has the bytes, neither a disk that may return nor a small repair makes a chain refuse appends.
+	if chain.Gap == nil && (!health.HasAllDisks || *missingBytes < m.Store.SegmentBytes()) {
+		return health
+	}
+	return health.DeductPendingBytes(*missingBytes + *cmp.Or(m.Store.UnarchivedBytes(), new(uint64)))
 }
 
 // computeUsedPercent counts only the chain's own data as used, so other files on a disk lower its capacity.

@@ -53,6 +53,7 @@ type Registry interface {
 type Store interface {
 	Health() storage.Health
 	UnarchivedBytes() *uint64
+	SegmentBytes() uint64
 	HasSlowLogDisk() bool
 	Probe() error
 	StartProbes()

@@ -78,7 +78,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	heartbeat.IsLogUnwritable = probes.FailedAt.After(probes.SucceededAt) && !protocol.HasWorkingLogDisk(health.Disks)
 	heartbeat.IsFetching = m.IsFetching != nil && m.IsFetching()
 	heartbeat.AcceptIdleTime = m.monitor.MeasureSince(m.LastAcceptTime())
-	health = DeductRestore(health, snapshot.Chain, heartbeat.MissingBytes, m.Store.UnarchivedBytes())
+	health = m.DeductMissingBytes(health, snapshot.Chain, heartbeat.MissingBytes)
 	heartbeat.AvailableBytes = sumAvailableBytes(health.Disks)
 	heartbeat.IngestLimit = health.IngestLimit
 	m.ownIngestLimit.Store(health.IngestLimit)

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -17,7 +18,7 @@ const (
 	spareProbeInterval = 30 * time.Second
 )
 
-// changeServers commits next, the successor of current, unless it assigns a spare that cannot join a chain.
+// changeServers commits next, the successor of current, unless it assigns a spare that cannot join the chain, or hold its data.
 func (m *Manager) changeServers(current, next *cluster.Map) {
 	for _, spare := range current.Spares {
 		if next.FindChain(spare.Name) == nil {
@@ -47,5 +48,5 @@ func (m *Manager) checkSpare(current *cluster.Map, spare cluster.Server) error {
 	if status.Name != spare.Name || status.ClusterID != m.ClusterID {
 		return fmt.Errorf("server %q of cluster %q answers at its address %s", status.Name, status.ClusterID, spare.Address)
 	}
-	return status.CheckUnused(current)
+	return cmp.Or(status.CheckUnused(current), status.CheckSpace(m.Repairer.FindDeficit(m.Epochs.View()).VisibleBytes))
 }

@@ -27,6 +27,18 @@ func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
 	return nil
 }
 
+// CheckSpace fails if the unused server that sent s cannot hold a chain's dataBytes.
+func (s *ServerStatus) CheckSpace(dataBytes uint64) error {
+	var availableBytes uint64
+	for _, disk := range s.Disks {
+		availableBytes += disk.AvailableBytes
+	}
+	if availableBytes < dataBytes {
+		return fmt.Errorf("server %s has %d bytes available, but the chain has %d: add disks to it", s.Name, availableBytes, dataBytes)
+	}
+	return nil
+}
+
 // FindAbsentDiskKind returns "log" or "archive" if every configured disk of that kind was declared lost, or else "".
 func (s *ServerStatus) FindAbsentDiskKind() string {
 	hasDisk := func(isArchive bool) bool {
