@@ -86,7 +86,7 @@ func (o *catOptions) runRequests(ctx context.Context, c *Client, operation func(
 }
 
 // AppendedBetween selects the blobs with since <= Time < until. A zero time is no bound.
-// Cat still lists the other blobs, but does not read them. Follow allows no until.
+// Cat still lists the other blobs, but does not read them, and sorts them only with Follow or ResumeFrom. Follow allows no until.
 func AppendedBetween(since, until time.Time) CatOption {
 	return func(o *catOptions) { o.times = timerange.Range{Since: since, Until: until} }
 }

@@ -33,6 +33,8 @@ type prefixReader struct {
 	scanner  *prefixScanner
 	merger   *ordering.Merger
 	output   *catOutput
+	// filter is nil unless the reader may skip the blobs outside its time range.
+	filter *ordering.TimeFilter
 	// copies belongs to the task that uses merger.
 	copies []copyPair
 	// mutex guards assembler.
@@ -112,6 +114,10 @@ func (r *prefixReader) prepareScans(ctx context.Context, prefix string) error {
 		return err
 	}
 	r.merger.OnCopy = r.addCopy
+	// A follower could have to list the skipped blobs again for each new one, and those of a position are in the merger already.
+	if !r.settings.times.IsUnbounded() && !r.settings.isFollowing && len(r.settings.start.Files) == 0 {
+		r.filter = ordering.NewTimeFilter(r.settings.times)
+	}
 	return nil
 }
 
@@ -153,9 +159,34 @@ func (r *prefixReader) scanChains(ctx context.Context) error {
 			r.addCopy(&ordering.Record{}, &found)
 			return nil
 		}
+		if r.filter != nil && !r.filter.Admit(&found) {
+			return nil
+		}
 		return r.scanner.addRecord(r.merger, found)
 	}
-	return r.settings.runRequests(ctx, r.client, func() error { return r.scanner.scan(ctx, r.merger, addRecord) })
+	err := r.settings.runRequests(ctx, r.client, func() error { return r.scanner.scan(ctx, r.merger, addRecord) })
+	if err != nil || r.filter == nil {
+		return err
+	}
+	return r.addSkippedCopies(ctx)
+}
+
+// addSkippedCopies gives the merger the skipped records that may be earlier copies of what the latest scan has selected.
+func (r *prefixReader) addSkippedCopies(ctx context.Context) error {
+	defer r.filter.EndScan()
+	if !r.filter.NeedsSkippedRecords() {
+		return nil
+	}
+	err := r.scanner.listScannedChunks(ctx, r.scanner.listWholeSpans(), false, func(skipped ordering.Record) error {
+		if !r.filter.Readmit(&skipped) {
+			return nil
+		}
+		return r.scanner.addRecord(r.merger, skipped)
+	})
+	if err != nil {
+		return err
+	}
+	return r.scanner.addKeyCopies(ctx, r.merger)
 }
 
 // addKnownPart takes a part of a stream writer that has had a frame, since its next frame waits for no other

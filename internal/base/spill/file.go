@@ -6,6 +6,7 @@
 package spill
 
 import (
+	"errors"
 	"fmt"
 	"os"
 )
@@ -26,6 +27,9 @@ func (f *temporaryFile) writeAt(data []byte, offset int64) {
 	if f.err == nil {
 		_, f.err = f.file.WriteAt(data, offset)
 	}
+	if f.err == nil {
+		processBudget.Load().recordWrite(f.file, uint64(offset)+uint64(len(data)))
+	}
 }
 
 // readAt fills data, with zeros after a failure.
@@ -40,16 +44,21 @@ func (f *temporaryFile) readAt(data []byte, offset int64) {
 
 // Err returns the first I/O failure.
 func (f *temporaryFile) Err() error {
-	if f.err != nil {
-		return fmt.Errorf("temporary file (TMPDIR selects its directory): %w", f.err)
+	cause := f.err
+	if cause == nil {
+		return nil
 	}
-	return nil
+	if errors.Is(cause, os.ErrClosed) {
+		cause = ErrOverBudget
+	}
+	return fmt.Errorf("temporary file (TMPDIR selects its directory): %w", cause)
 }
 
 // Close deletes the file. Only Err and Close may be called afterwards.
 func (f *temporaryFile) Close() {
 	if f.file != nil {
 		_ = f.file.Close()
+		processBudget.Load().removeFile(f.file)
 		_ = os.Remove(f.file.Name()) // The content is no longer needed.
 		f.file = nil
 	}

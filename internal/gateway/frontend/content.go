@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -131,6 +132,9 @@ func (p *lazyPart) Write(data []byte) (_ int, err error) {
 // ClassifyReadError keeps a failure to read existing bytes from being reported as
 // absence (404) or as the caller's mistake (400).
 func ClassifyReadError(err error) error {
+	if errors.Is(err, spill.ErrOverBudget) {
+		return protocol.Errorf(protocol.Overloaded, "the server's $TMPDIR has no room to sort this prefix; retry, select fewer blobs with since and until, or use chainstore cat")
+	}
 	if errors.Is(err, protocol.NotFound) || errors.Is(err, protocol.ChecksumMismatch) {
 		return protocol.Errorf(protocol.Unavailable, "%v", err)
 	}

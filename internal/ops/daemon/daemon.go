@@ -133,6 +133,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	configureRuntime(limits)
+	limitTemporaryFiles(limits, config.ReserveBytes)
 	auditLog, stopAuditLog, err := startAuditLog(config)
 	if err != nil {
 		return err

@@ -7,7 +7,9 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/resources"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
 )
 
 // The collector runs continuously once the memory in use approaches its soft limit, so that limit
@@ -26,6 +28,8 @@ const (
 	// the kernel's memory. They get unmanagedBytes and 1/unmanagedDivisor of the cgroup's limit.
 	unmanagedBytes   = 80 << 20
 	unmanagedDivisor = 8
+	// Temporary files on a tmpfs count against the cgroup's limit. They get half of that fraction.
+	temporaryFileDivisor = 2 * unmanagedDivisor
 )
 
 // memoryUsage is a measurement of the runtime's memory.
@@ -69,6 +73,16 @@ func configureCollector(limits resources.Limits) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		go adjustMemoryLimit(limits)
 	}
+}
+
+// limitTemporaryFiles keeps the sorting for HTTP reads from filling a data disk. That is full
+// below twice reserveBytes, and one more covers the writes between two measurements.
+func limitTemporaryFiles(limits resources.Limits, reserveBytes uint64) {
+	budget := &spill.Budget{
+		KeptBytes: 3 * reserveBytes, MemoryBytes: uint64(limits.MemoryBytes / temporaryFileDivisor),
+		MeasureSpace: func() (filesystem.Space, error) { return filesystem.OS{}.MeasureSpace(os.TempDir()) },
+	}
+	budget.Enforce()
 }
 
 // adjustMemoryLimit never returns.
