@@ -26,7 +26,7 @@ and every comparison of times are gone.
 ## What content cannot decide
 
 - A tree that contains the whole of a listed run counts as that run with late files. Three tests of the old design had a first run of one empty marker, and now need a file of its own.
-- Without a marker, files may change and vanish, so there is no list. Two such directories under one `NAME` merge. A random ID was rejected for the reasons above.
+- Without a marker, files may change and vanish, so there is no list. A random ID was rejected for the reasons above. [Weaker evidence](bugs/found-12.md) keeps most such directories apart.
 - A run inside another run's `NAME` is found by looking up each parent's list. That misses a parent outside the token's scope, where it costs one refused request in the audit log,
   and a parent whose list is stored at the same moment.
 

@@ -101,7 +101,7 @@ type syncCommand struct {
 	Temporary []string       `sep:"none" placeholder:"PATTERN" help:"Files that wait for a rename or the marker (replaces the default; empty for none)."`
 	// Merge lets a run use a NAME that has no list of its own. It is off, because the files of two runs could then share NAME permanently.
 	// Turn it on to continue what put or an earlier release has stored. See journal/run-identity.md.
-	Merge  bool `help:"Accept a NAME that has objects of put or an earlier release, or that lies in another run."`
+	Merge  bool `help:"Accept a NAME that has objects of put, of an earlier release or, without a marker, of another directory, or that lies in another run."`
 	DryRun bool `short:"n" help:"List what is left to store, and store nothing."`
 	runsFlags
 	uploadFlags

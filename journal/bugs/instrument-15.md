@@ -10,3 +10,5 @@
 - **The default:** `put` still stored the stream of a producer that died by itself. A pipe ends in the same way for a dead and a finished producer, whose exit status only its parent gets. So `put NAME -- COMMAND` becomes that parent, and any other pipe, socket or terminal needs `--size`, `--sha256` or `--assume-complete`. The signal barrier stays, also for a `COMMAND`, which may answer Ctrl-C with exit code 0. `TestCompleteness` has three mutants for this.
 - **Found in that fix,** by a model acting as a tester: `tar c run | put NAME -- gzip` still named a fragment, since gzip exits with 0. A piped stdin is now refused there too. And `put FILE -- FILE` ran the file, so that form is refused if `FILE` exists.
 - **Limit:** `append` and `write` take whatever a pipe delivers. They bind no name, and their receipt has the length.
+- **Attempt at that limit:** Linux 6.15 tells the holder of a pidfd how a process ended, so a consumer could look for its pipe's writer in `/proc`. In 200 of 200 runs of `{ printf half; exit 1; } | probe`, the producer had gone before a minimal Go program looked.
+  What is left is the same bytes and the same end of input as after `echo`, so no command can accept one and refuse the other. Refusing every pipe, as `put` does, would break the README's first command and the programs for v0.6. `plain_use_succeeds_falsely.py pipe` shows it.

@@ -9,3 +9,5 @@
 - **Failed attempts:** None.
 - **Remainder of that fix:** If only the other cluster answered, it was used. Requiring answers from most endpoints would refuse the last server of the right cluster, and would not help a client with one endpoint.
 - **Second fix:** `--cluster-id` pins the cluster, and is required without TLS. Loopback is exempt, so that `dev` needs no setting; there the vote remains. `TestPinnedClientIgnoresEveryOtherCluster` and `TestClusterIDIsRequiredBeyondLoopbackWithoutTLS` cover it.
+- **No fix exists for the rest:** A client on loopback that is given only addresses has no input that names a cluster. Another cluster at those addresses is, in every byte, a `dev` that its user has started anew, which must work.
+  Remembering the first ID in the state directory would refuse that. Requiring the ID would break the README's first commands, and every program for the `dev` of v0.6. `dev` prints the ID with its endpoints. `plain_use_succeeds_falsely.py takeover` shows that it protects, and that nothing else does.

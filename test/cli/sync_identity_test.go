@@ -5,6 +5,7 @@ package cli
 // This file tests that a NAME of sync holds one run.
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,25 +25,26 @@ import (
 func TestRunIdentity(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
-		"other runs are refused":         testOtherRunsAreRefused,
-		"other run before its marker":    testOtherRunBeforeItsMarker,
-		"other run after the start":      testOtherRunAfterTheStart,
-		"other run during the last pass": testOtherRunDuringTheLastPass,
-		"moved run keeps its name":       testMovedRunKeepsItsName,
-		"rewritten earlier marker":       testRewrittenEarlierMarker,
-		"late files":                     testLateFiles,
-		"subset gets no marker":          testSubsetGetsNoMarker,
-		"change before the list":         testChangeBeforeTheList,
-		"mapped write after the list":    testMappedWriteAfterTheList,
-		"modes exclude each other":       testModesExcludeEachOther,
-		"name without a list":            testNameWithoutList,
-		"name in another run":            testNameInAnotherRun,
-		"lost list":                      testLostList,
-		"unstorable file is not listed":  testUnstorableFileIsNotListed,
-		"repeated pass stores nothing":   testRepeatedPassStoresNothing,
-		"dry run reports refusals":       testDryRunReportsRefusals,
-		"trees omit lists":               testTreesOmitLists,
-		"file named like a list":         testFileNamedLikeList,
+		"other runs are refused":            testOtherRunsAreRefused,
+		"other run before its marker":       testOtherRunBeforeItsMarker,
+		"other run after the start":         testOtherRunAfterTheStart,
+		"other run during the last pass":    testOtherRunDuringTheLastPass,
+		"moved run keeps its name":          testMovedRunKeepsItsName,
+		"rewritten earlier marker":          testRewrittenEarlierMarker,
+		"late files":                        testLateFiles,
+		"subset gets no marker":             testSubsetGetsNoMarker,
+		"change before the list":            testChangeBeforeTheList,
+		"mapped write after the list":       testMappedWriteAfterTheList,
+		"modes exclude each other":          testModesExcludeEachOther,
+		"name without a list":               testNameWithoutList,
+		"second directory without a marker": testSecondDirectoryWithoutMarker,
+		"name in another run":               testNameInAnotherRun,
+		"lost list":                         testLostList,
+		"unstorable file is not listed":     testUnstorableFileIsNotListed,
+		"repeated pass stores nothing":      testRepeatedPassStoresNothing,
+		"dry run reports refusals":          testDryRunReportsRefusals,
+		"trees omit lists":                  testTreesOmitLists,
+		"file named like a list":            testFileNamedLikeList,
 	})
 }
 
@@ -270,6 +272,32 @@ func testNameWithoutList(s *shell) {
 	checkEqual(s, "paths", s.listPaths("contradicted"), "a")
 	// Only the exact directory counts.
 	s.newMarkerSync("unlisted-marker", "contra").requireSuccess()
+}
+
+func testSecondDirectoryWithoutMarker(s *shell) {
+	newSync := func(directory string, flags ...string) *command {
+		return s.newCommand(append([]string{"sync", directory, "origin", "--settle", "0s"}, flags...)...)
+	}
+	s.writeFiles(map[string]string{"first/a": "1", "first/empty": "", "second/a": "2", "second/b": "2", "second/empty": ""})
+	newSync("first").requireSuccess()
+	newSync("second", "--state-dir", "second-state", "--include", "empty").requireSuccess()
+	for _, flags := range [][]string{nil, {"--dry-run"}, {"--state-dir", "second-state"}} {
+		newSync("second", flags...).requireExit("written", "--merge")
+	}
+	checkEqual(s, "paths", s.listPaths("origin"), ".sync-run a empty")
+
+	// A directory continues after its stored files are deleted, after a move, without its state, and with that of v0.6.
+	testutil.RequireNoError(s, os.RemoveAll(s.resolvePath("first")))
+	s.writeFiles(map[string]string{"first/c": "3"})
+	newSync("first").requireSuccess()
+	testutil.RequireNoError(s, os.Rename(s.resolvePath("first"), s.resolvePath("moved")))
+	s.writeFiles(map[string]string{"moved/d": "4"})
+	newSync("moved", "--state-dir", "new-state").requireSuccess()
+	testutil.RequireNoError(s, errors.Join(os.RemoveAll(s.resolvePath("moved")), os.RemoveAll(s.resolvePath("new-state/origins"))))
+	s.writeFiles(map[string]string{"moved/e": "5", "third/f": "6"})
+	newSync("moved", "--state-dir", "new-state").requireSuccess()
+	newSync("third", "--merge").requireSuccess()
+	checkEqual(s, "paths", s.listPaths("origin"), ".sync-run a c d e empty f")
 }
 
 func testNameInAnotherRun(s *shell) {

@@ -35,6 +35,7 @@ var requirementProbes = map[string]string{
 	"python":     "python3 -c 'import tomllib'",
 	"tmpfs":      "mount -t tmpfs tmpfs $TMPDIR",
 	"loop":       "cd $TMPDIR && mkdir disk && mkfs.ext4 -q image 8M && mount -o loop image disk",
+	"overlay":    "cd $TMPDIR && mkdir a b root && mount -t overlay -o lowerdir=a:b overlay root && printf '5.8\\n%s' $(uname -r) | sort -CV",
 	"bindfs":     "cd $TMPDIR && mkdir source target && bindfs source target && umount target",
 	"nft":        "nft add table ip probe",
 	"iptables":   "iptables -A INPUT -m length --length 1 -m statistic --mode random --probability 0.5 -j DROP",

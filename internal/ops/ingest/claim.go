@@ -140,6 +140,8 @@ func (s *syncer) selectListIndex(ctx context.Context, list *listing) (index int,
 		return 0, lists, s.checkNames(ctx, list.files, true)
 	case lists.count == 0:
 		return 0, lists, nil
+	case lists.lastDigest == list.digest && list == listingWithoutMarker:
+		return 0, lists, s.checkOrigin(ctx)
 	case lists.lastDigest == list.digest:
 		return lists.count - 1, lists, nil // Repeating the upload restores lost blobs of the list.
 	case list == listingWithoutMarker:
@@ -169,6 +171,8 @@ func (s *syncer) claim(ctx context.Context, list *listing) error {
 		// The copy comes first, because a token that cannot read has no other way to extend the list.
 		if list != listingWithoutMarker {
 			s.saveList(ctx, list)
+		} else {
+			s.saveOrigin(ctx)
 		}
 		err = pipeOutput(list.encode, func(content io.Reader) error {
 			_, err := s.Copier.PutStream(ctx, content, s.formatListName(index))

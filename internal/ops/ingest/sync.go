@@ -36,7 +36,7 @@ type SyncConfig struct {
 	TemporaryPatterns []string
 	IsWatching        bool
 	IsDryRun          bool
-	// Merges lets the run claim a Name that has objects but no list, or that lies in another run.
+	// Merges lets the run claim a Name that has objects but no list, that lies in another run, or that checkOrigin refuses.
 	Merges bool
 	// OnNotice receives what a watching Sync is waiting for. Calls may overlap with OnResult.
 	OnNotice func(message string)
