@@ -18,6 +18,8 @@ const (
 	catMemoryBlobs = 1 << 18
 	// lowMemoryBlobs replaces catMemoryBlobs with LowMemory.
 	lowMemoryBlobs = 1 << 14
+	// sortedBlobBytes is about what each of those takes in the sorters and maps.
+	sortedBlobBytes = 512
 	// A Position keeps up to catPositionWriters stream writers, in about 100 bytes of JSON each. With
 	// LowMemory it keeps lowMemoryPositionWriters, which are compressed to about 15 KB of a gateway's URL.
 	catPositionWriters       = 1 << 13
@@ -68,6 +70,15 @@ type catOptions struct {
 	heldFrameBytes uint64
 	// A held frame moves to a temporary file beyond heldMemoryBytes.
 	heldMemoryBytes int
+}
+
+func newCatOptions(limits resources.Limits) catOptions {
+	// The held frame and the batches in flight each get half of the client's share. The sorted blobs get as much again.
+	halfBytes := limits.LimitClientBytes(2*maxHeldFrameBytes) / 2
+	return catOptions{
+		memoryBlobs: min(max(halfBytes/sortedBlobBytes, lowMemoryBlobs), catMemoryBlobs), depth: min(max(halfBytes/maxPieceBytes, 1), catDepth),
+		heldFrameBytes: maxHeldFrameBytes, heldMemoryBytes: halfBytes, positionWriters: catPositionWriters, reportOmission: func(error) {},
+	}
 }
 
 func (o *catOptions) validate() error {
@@ -157,14 +168,10 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
 // an object's name, or if v0.2 or an earlier release stored that object's blobs under it.
 //
-// Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
+// Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs, or fewer in a cgroup below 1 GiB,
 // it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	settings := catOptions{memoryBlobs: catMemoryBlobs, positionWriters: catPositionWriters, heldFrameBytes: maxHeldFrameBytes, reportOmission: func(error) {}}
-	// The held frame and the batches in flight each get half of the client's share.
-	halfBytes := resources.ReadLimits().LimitClientBytes(2*maxHeldFrameBytes) / 2
-	settings.heldMemoryBytes = halfBytes
-	settings.depth = min(max(halfBytes/maxPieceBytes, 1), catDepth)
+	settings := newCatOptions(resources.ReadLimits())
 	for _, option := range options {
 		option(&settings)
 	}

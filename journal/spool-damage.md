@@ -65,6 +65,6 @@ Three alternating runs on a loaded, shared machine whose disk syncs quickly, so 
 
 ## Limits
 
-- An I/O error of a read fails the stream, and gives up nothing, since it may be transient.
+- An I/O error of a read [counts as damage](bugs/clients-spool-read-error-blocks-intact-frames.md) only if it repeats while the disk takes writes. In a spool of v0.6 it still fails the stream.
 - An invalid header in a segment of v0.6 still fails the start, since the later parts have no numbers. In its last sync, it still passes for a torn end.
 - The marks are overwritten in place. A copy-on-write filesystem that is completely full may refuse that. That was not tested.

@@ -54,11 +54,11 @@ func (s *Spool) loadMarks() (isValid bool, err error) {
 		return false, err
 	}
 	s.marksFile = file
-	if s.identity, err = s.config.Directory.ReadIdentity(); err != nil {
+	data := make([]byte, marksBytes)
+	if err := s.readMarksFile(data); err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
-	data := make([]byte, marksBytes)
-	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+	if s.identity, err = s.config.Directory.ReadIdentity(); err != nil {
 		return false, err
 	}
 	storedRecord := data[storedCountOffset:segmentTimeOffset]
@@ -107,6 +107,17 @@ func (s *Spool) saveMarks(next marks) error {
 	}
 	s.marks = next
 	return nil
+}
+
+// limitStoredCount keeps the count that a copy has from its original from covering the new frames with those numbers. The next saveMarks syncs it.
+func (s *Spool) limitStoredCount() (err error) {
+	if s.storedCount > s.end.NextFrame {
+		s.storedCount = s.end.NextFrame
+		if s.marksFile != nil {
+			_, err = s.marksFile.WriteAt(s.encodeStoredCount(s.storedCount), storedCountOffset)
+		}
+	}
+	return err
 }
 
 // RecordStored notes that the frames below storedCount need no copy in the spool any more. It does not sync, and

@@ -27,7 +27,7 @@ func (s *Spool) moveOpenFrame() error {
 	}
 	s.recordDeletion(source.number)
 	s.setSegments([]segment{next})
-	source.offset, source.sizeBytes = s.openFrameOffset, s.sizeBytes
+	source.directory, source.offset, source.sizeBytes = directory, s.openFrameOffset, s.sizeBytes
 	s.file, s.sizeBytes, s.openFrameOffset = source.file, next.headerBytes, next.headerBytes
 	// An acknowledged part is longer than what the segment's header can gain, so no write reaches the unread bytes.
 	if _, err := s.file.WriteAt(header, 0); err != nil {

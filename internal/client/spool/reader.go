@@ -124,6 +124,7 @@ func (r *Reader) skipFrames(startFrame, endFrame uint64) error {
 // segmentReader reads the parts of one segment.
 type segmentReader struct {
 	segment
+	directory Directory
 	file      File
 	sizeBytes int64
 	// offset and position follow the last part that was passed. isInFrame is true if that continues.
@@ -148,14 +149,14 @@ func (r *segmentReader) openFile(directory Directory) (err error) {
 		file.Close()
 		return err
 	}
-	r.file = file
+	r.directory, r.file = directory, file
 	return nil
 }
 
 // readUpTo returns the bytes at offset. There are fewer than lengthBytes at the end of the file.
 func (r *segmentReader) readUpTo(offset int64, lengthBytes int) ([]byte, error) {
 	data := make([]byte, max(min(int64(lengthBytes), r.sizeBytes-offset), 0))
-	if _, err := r.file.ReadAt(data, offset); err != nil && (len(data) > 0 || !errors.Is(err, io.EOF)) {
+	if err := readSegmentFile(r.directory, r.file, data, offset); err != nil && (len(data) > 0 || !errors.Is(err, io.EOF)) {
 		return nil, err
 	}
 	return data, nil
@@ -213,7 +214,7 @@ func (r *segmentReader) readPayload(entry *Entry, payload []byte) (isValid bool,
 	if entry.payloadOffset+int64(entry.Length) > r.sizeBytes {
 		return false, nil
 	}
-	if _, err := r.file.ReadAt(payload, entry.payloadOffset); err != nil {
+	if err := readSegmentFile(r.directory, r.file, payload, entry.payloadOffset); err != nil {
 		return false, fmt.Errorf("read %s at offset %d: %w", formatSegmentName(r.number), entry.payloadOffset, err)
 	}
 	return checksum.Compute(payload) == entry.Checksum, nil

@@ -74,8 +74,10 @@ func (s *Spool) recoverSegments() error {
 	if err := s.loadTombstones(); err != nil {
 		return err
 	}
-	s.storedCount = min(s.storedCount, s.end.NextFrame)
-	next := marks{s.end, s.marks.firstFrame}
+	if err := s.limitStoredCount(); err != nil {
+		return err
+	}
+	next := marks{s.end, min(s.marks.firstFrame, s.end.NextFrame)}
 	if (!hasMarks || s.isCopy) && len(s.segments) > 0 {
 		next.firstFrame = s.segments[0].start.NextFrame
 	}

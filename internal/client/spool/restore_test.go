@@ -112,3 +112,23 @@ func TestTombstoneOfALaterSegmentCoversNoNewSegment(t *testing.T) {
 		requireSuccess(t, s.Close())
 	}
 }
+
+func TestStoredCountOfTheOriginalCoversNoNewFrameOfACopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "spool")
+	s := openLocalSpool(t, path, 1)
+	appendFrames(t, s, 2)
+	restore := backUpFiles(t, path, firstSegment)
+	appendFrames(t, s, 5)
+	s.RecordStored(6)
+	requireSuccess(t, s.Close())
+	restore(time.Now())
+	requireSuccess(t, os.CopyFS(path+"-copy", os.DirFS(path)))
+	for writer := byte(2); writer <= 3; writer++ {
+		s = openLocalSpool(t, path+"-copy", writer)
+		if s.StoredCount() != 2 {
+			t.Errorf("writer %d: stored count = %d, expected 2", writer, s.StoredCount())
+		}
+		appendFrames(t, s, 3)
+		requireSuccess(t, s.Close())
+	}
+}
