@@ -40,9 +40,11 @@ type completeResult struct {
 // completion is an object that is about to be created from parts.
 type completion struct {
 	upload *multipartUpload
-	parts  []client.Part
-	size   int64
-	tag    string
+	// parts has the location of each of records.
+	records []storedPart
+	parts   []client.Part
+	size    int64
+	tag     string
 	// stated is the request's checksum of the object. checksum has a Value early if it is composite.
 	stated, checksum objectChecksum
 }
@@ -72,6 +74,9 @@ func (h *handler) completeUpload(x *exchange) error {
 	existing, err := h.findExisting(x, c.size)
 	if err != nil {
 		return err
+	}
+	if existing.Name == "" && c.hasUnstoredPart() {
+		return protocol.Errorf(invalidPart, "upload %s has only compared its parts with an object that has since been lost; upload them again", upload.id)
 	}
 	return x.sendSlowResult(func() (any, error) {
 		object, err := h.createFromParts(x, c, existing)
@@ -152,12 +157,12 @@ func (x *exchange) planCompletion(upload *multipartUpload, parts []storedPart) (
 	if statedType := x.options[checksumTypeOption]; statedType != "" && !strings.EqualFold(statedType, checksumType) {
 		return nil, protocol.Errorf(invalidRequest, "%s is %.100q, but the upload has %s", checksumTypeOption, statedType, checksumType)
 	}
-	c := &completion{upload: upload, stated: stated, checksum: objectChecksum{Algorithm: stated.Algorithm}}
+	c := &completion{upload: upload, records: parts, stated: stated, checksum: objectChecksum{Algorithm: stated.Algorithm}}
 	tags := md5.New()
 	var checksums []byte
 	for _, part := range parts {
 		c.parts = append(c.parts, part.location)
-		c.size += part.location.Size()
+		c.size += part.size()
 		// The gateway wrote both values.
 		tag, _ := hex.DecodeString(part.record.Tag)
 		tags.Write(tag)
@@ -182,7 +187,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	if err := h.checkPartsChecksum(x, c, existing); err != nil {
 		return client.Object{}, err
 	}
-	digest, err := h.hashParts(x, c)
+	digest, err := h.hashParts(x, c, existing)
 	if err != nil {
 		return client.Object{}, err
 	}
@@ -209,6 +214,10 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	var object client.Object
 	err = x.relayContent(c.size,
 		func(destination io.Writer, windowBytes int) error {
+			if c.hasUnstoredPart() {
+				_, err := h.writeRepeatedParts(x, c, destination, windowBytes) // hashParts has compared them.
+				return err
+			}
 			return h.PartReader.WriteParts(x.Context, destination, x.Name, c.parts, client.BufferBytes(windowBytes))
 		},
 		func(source io.Reader, windowBytes int) (err error) {
@@ -226,11 +235,21 @@ func (h *handler) checkPartsChecksum(x *exchange, c *completion, existing client
 	if existing.Name == "" {
 		return nil
 	}
-	actual, err := h.PartReader.ComputePartsChecksum(x.Context, x.Name, c.parts)
-	if err == nil && actual != existing.Checksum {
+	var actual client.Checksum
+	for _, part := range c.records {
+		sum, err := h.PartReader.ComputePartsChecksum(x.Context, x.Name, []client.Part{part.location})
+		if err != nil {
+			return frontend.ClassifyReadError(err)
+		}
+		if part.unstored != nil {
+			sum = part.unstored.Checksum
+		}
+		actual = actual.Combine(sum, uint64(part.size()))
+	}
+	if actual != existing.Checksum {
 		return x.newOtherBytesError(existing)
 	}
-	return frontend.ClassifyReadError(err)
+	return nil
 }
 
 // findPartSize returns the size that all parts have, except for a smaller last one, or else zero.
@@ -245,16 +264,21 @@ func findPartSize(parts []client.Part) int64 {
 }
 
 // hashParts returns the digest of all of c's parts, and completes and verifies c.checksum.
-func (h *handler) hashParts(x *exchange, c *completion) (*partsDigest, error) {
+func (h *handler) hashParts(x *exchange, c *completion, existing client.Object) (_ *partsDigest, err error) {
 	algorithm := c.checksum.Algorithm
 	if c.checksum.Value != "" {
 		algorithm = ""
 	}
 	digest := h.prehasher.takeDigest(c.upload, c.parts)
-	if digest == nil || digest.algorithm != algorithm {
+	if digest == nil || digest.algorithm != algorithm || c.hasUnstoredPart() {
 		digest = newPartsDigest(algorithm)
 	}
-	if err := digest.addParts(x.Context, h.Config, x.Memory.Caller, x.Name, c.parts[len(digest.parts):]); err != nil {
+	if c.hasUnstoredPart() {
+		err = h.hashRepeatedParts(x, c, existing, digest)
+	} else {
+		err = digest.addParts(x.Context, h.Config, x.Memory.Caller, x.Name, c.parts[len(digest.parts):])
+	}
+	if err != nil {
 		return nil, err
 	}
 	if algorithm != "" {

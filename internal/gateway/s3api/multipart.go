@@ -26,7 +26,7 @@ func (h *handler) createUpload(x *exchange) error {
 	if err := x.checkWriteConditions(); err != nil {
 		return err
 	}
-	upload := &multipartUpload{id: rand.Text(), uploadRecord: uploadRecord{uploadFormatVersion, x.Name, metadata, stated.Algorithm, checksumType}}
+	upload := &multipartUpload{id: rand.Text(), uploadRecord: uploadRecord{h.selectUploadVersion(x), x.Name, metadata, stated.Algorithm, checksumType}}
 	if err := h.writeRecord(x.Context, upload.formatRecordName("start"), upload.uploadRecord); err != nil {
 		return err
 	}
@@ -153,7 +153,7 @@ func (h *handler) listParts(x *exchange) error {
 		return err
 	}
 	for _, part := range parts {
-		result.Part = append(result.Part, partElement{part.number, formatTime(part.record.Time), quoteEntityTag(part.record.Tag), part.location.Size(), part.checksum})
+		result.Part = append(result.Part, partElement{part.number, formatTime(part.record.Time), quoteEntityTag(part.record.Tag), part.size(), part.checksum})
 		result.NextPartNumberMarker = part.number
 	}
 	return sendXML(x.Exchange, result)

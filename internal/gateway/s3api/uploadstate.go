@@ -33,6 +33,8 @@ import (
 const (
 	uploadDirectory     = client.SystemDirectory + "uploads/"
 	uploadFormatVersion = 1
+	// repeatFormatVersion is that of an upload whose key was taken at its start. Only it can have an unstoredPart.
+	repeatFormatVersion = 2
 	endAborted          = "aborted"
 	endCompleted        = "completed"
 	endRecord           = "end"
@@ -102,6 +104,8 @@ type partRecord struct {
 	// Location is the binary form of a client.Part.
 	Location []byte         `json:"location"`
 	Checksum objectChecksum `json:"checksum,omitzero"`
+	// Unstored, unless nil, replaces Location.
+	Unstored *unstoredPart `json:"unstored,omitempty"`
 }
 
 // attemptRecord orders the attempts of one part.
@@ -116,6 +120,14 @@ type storedPart struct {
 	record   client.Object
 	location client.Part
 	checksum objectChecksum
+	unstored *unstoredPart
+}
+
+func (p *storedPart) size() int64 {
+	if p.unstored != nil {
+		return p.unstored.SizeBytes
+	}
+	return p.location.Size()
 }
 
 func (h *handler) writeRecord(ctx context.Context, name string, value any, options ...client.PutOption) error {
@@ -160,7 +172,7 @@ func (h *handler) loadUpload(x *exchange) (*multipartUpload, error) {
 		return nil, newNoSuchUploadError(upload.id)
 	case err != nil:
 		return nil, err
-	case upload.Version != uploadFormatVersion || upload.Algorithm != "" && hashConstructors[upload.Algorithm] == nil:
+	case upload.Version != uploadFormatVersion && upload.Version != repeatFormatVersion || upload.Algorithm != "" && hashConstructors[upload.Algorithm] == nil:
 		return nil, protocol.Errorf(protocol.Unavailable, "upload %s has version=%d algorithm=%q, which needs a newer server", upload.id, upload.Version, upload.Algorithm)
 	}
 	if upload.isCompleted, err = h.readEnd(x.Context, upload, endRecord); upload.isCompleted {
@@ -216,9 +228,18 @@ func (h *handler) endUpload(ctx context.Context, upload *multipartUpload, suffix
 	return err
 }
 
-// storePart stores source and then its record.
+// storePart stores source, unless its digest suffices, and then its record.
 func (h *handler) storePart(x *exchange, upload *multipartUpload, number int, source *content, windowBytes int) error {
-	part, err := h.SelectClient(source.boundSize()).PutPart(x.Context, upload.Name, source, client.BufferBytes(windowBytes))
+	var part client.Part
+	var unstored *unstoredPart
+	needsBytes, err := h.needsPartBytes(x, upload, number, source.size, windowBytes)
+	switch {
+	case err != nil:
+	case needsBytes:
+		part, err = h.SelectClient(source.boundSize()).PutPart(x.Context, upload.Name, source, client.BufferBytes(windowBytes))
+	default:
+		unstored, err = digestPart(source)
+	}
 	if err != nil {
 		return err
 	}
@@ -232,10 +253,12 @@ func (h *handler) storePart(x *exchange, upload *multipartUpload, number int, so
 	}
 	name := upload.formatRecordName(fmt.Sprintf("parts/"+partNumberFormat+".%016x.%s", number, attemptTime, rand.Text()[:8]))
 	describe := func() client.Attributes { return client.Attributes{Tag: source.formatTag()} }
-	if err := h.writeRecord(x.Context, name, partRecord{location, source.checksum}, client.WithAttributes(describe)); err != nil {
+	if err := h.writeRecord(x.Context, name, partRecord{location, source.checksum, unstored}, client.WithAttributes(describe)); err != nil {
 		return err
 	}
-	h.prehasher.addPart(x, upload, number, part)
+	if needsBytes {
+		h.prehasher.addPart(x, upload, number, part)
+	}
 	return nil
 }
 
@@ -281,7 +304,7 @@ func (h *handler) loadParts(ctx context.Context, parts []storedPart) error {
 			if err := h.readRecord(ctx, part.record.Name, &record); err != nil {
 				return frontend.ClassifyReadError(err)
 			}
-			part.checksum = record.Checksum
+			part.checksum, part.unstored = record.Checksum, record.Unstored
 			if err := part.location.UnmarshalBinary(record.Location); err != nil {
 				return protocol.Errorf(protocol.DataLost, "record %q is malformed: %v", part.record.Name, err)
 			}
