@@ -235,7 +235,7 @@ func (e *exchange) scheduleRetry(now time.Time) {
 	}
 	delay := e.backoff
 	if e.err.RetryAfterMilliseconds > 0 && !e.isSuspended {
-		e.recordRateRefusal(time.Duration(e.err.RetryAfterMilliseconds)*time.Millisecond, now)
+		e.recordRateRefusal(now)
 		e.backoff, delay = 0, 0
 	}
 	e.retryTime = now.Add(addJitter(e.operation.client.runtime, delay))
@@ -309,7 +309,7 @@ func (e *exchange) awaitAdmission(projection *cluster.Projection, now time.Time)
 			return retryTime
 		}
 	}
-	if retryTime = e.awaitRateTurn(now); retryTime.IsZero() && projection != nil && !e.acquireWindow(now) {
+	if retryTime = e.awaitRateTurn(projection.ID().Number, now); retryTime.IsZero() && projection != nil && !e.acquireWindow(now) {
 		return e.selectQueuedWakeTime(now)
 	}
 	return retryTime
@@ -383,6 +383,7 @@ func (e *exchange) requestProjection() {
 func (e *exchange) startAttempt(projection *cluster.Projection) {
 	o := e.operation
 	requestType, payload, _ := e.request.describe()
+	e.markRepeatCheck(projection.Epoch)
 	prefix := e.request.encode(projection.ID(), e.isAmbiguous)
 	conn := o.client.pool.acquireForTransfer(selectMember(projection, e.role).Address, e.measureTransferBytes())
 	e.call = o.client.pool.startOn(conn, admission.ExtractTag(o.ctx), requestType, prefix, payload.Share(), o.signal)

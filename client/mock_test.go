@@ -349,6 +349,8 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 		return nil, protocol.Errorf(ErrNoSpace, "the chain is full")
 	case write.Kind == record.KindObject && chain.findObject(write.Name) >= 0:
 		return nil, protocol.Errorf(ErrWritten, "the object exists")
+	case write.IsRepeatOnly:
+		return nil, &Error{Code: ErrOverloaded, RetryAfterMilliseconds: 1}
 	default:
 		if write.Kind == record.KindAppend || write.Kind == record.KindReserve {
 			entry.Name = record.FileName{Prefix: write.Name, Chain: projection.Chain, Epoch: projection.ID()}.String()

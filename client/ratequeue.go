@@ -4,11 +4,11 @@ package client
 // writes that each retried by themselves would starve one another.
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/format/usage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -38,6 +38,8 @@ type rateQueue struct {
 	// No write starts before resumeTime, and none without a permit before trialTime.
 	resumeTime, trialTime time.Time
 	receiptTime           time.Time
+	// repeatCheckEpoch is one whose head accepts WriteRequest.IsRepeatOnly.
+	repeatCheckEpoch uint64
 }
 
 // rateMember is a write's part in a rateQueue. The zero value is none.
@@ -47,37 +49,44 @@ type rateMember struct {
 	// position is set while the write waits for its turn. isAdmitted is true from then until its next refusal.
 	position   *turn
 	isAdmitted bool
+	// isRepeatCheck is true if the last attempt had IsRepeatOnly, and isNew after any refusal.
+	isRepeatCheck, isNew bool
 }
 
-// selectQuotaName returns the name of the innermost rate quota that may apply to write, and whether m has it.
-func selectQuotaName(m *cluster.Map, write *protocol.WriteRequest) (name string, isKnown bool) {
-	name = write.Name
+// listQuotaNames returns those that may limit write, the innermost first.
+func listQuotaNames(write *protocol.WriteRequest) [2]string {
+	name := write.Name
 	if write.NamesFile() {
 		name, _ = record.SplitFileName(name)
 	}
 	key := usage.SelectKey(name, write.Kind == record.KindObject)
-	if name = key.TopLevel + "/" + key.Instrument; m.FindQuota(name).BytesPerSecond > 0 {
-		return name, true
-	}
-	return key.TopLevel, m.FindQuota(key.TopLevel).BytesPerSecond > 0
+	return [2]string{key.TopLevel + "/" + key.Instrument, key.TopLevel}
 }
 
-// joinRateQueue makes a write a member of its quota's queue, which it creates only after a refusal. The caller holds rateQueues.mutex.
-func (e *exchange) joinRateQueue(isRefused bool, now time.Time) {
+// join makes a write a member of queue, unless that is nil. The caller holds rateQueues.mutex.
+func (m *rateMember) join(queue *rateQueue, now time.Time) {
+	if queue != nil && m.queue == nil {
+		queue.memberCount++
+		*m = rateMember{queue: queue, joinTime: now}
+	}
+}
+
+// recordRateRefusal stops the writes under the quota of e.err for its delay.
+func (e *exchange) recordRateRefusal(now time.Time) {
 	write, isWrite := e.request.(*writeRequest)
-	if !isWrite || e.rate.queue != nil {
+	if e.rate.isNew = true; !isWrite || e.rate.isRepeatCheck {
 		return
 	}
-	r, t := &e.chain.rateQueues, e.operation.client.topology
-	name, isKnown := selectQuotaName(t.clusterMap.Load(), &write.WriteRequest)
+	// The writes of one instrument share all of their quotas, so that name suits a refusal without one.
+	name := cmp.Or(e.err.QuotaName, listQuotaNames(&write.WriteRequest)[0])
+	if e.rate.queue != nil && e.rate.queue.quotaName != name {
+		e.leaveRateQueue()
+	}
+	r := &e.chain.rateQueues
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	queue := r.queues[name]
-	if queue == nil && !isRefused {
-		return
-	}
 	if queue == nil {
-		if !isKnown {
-			t.refreshMapAfterFailure(now)
-		}
 		if r.queues == nil {
 			r.queues = map[string]*rateQueue{}
 		}
@@ -85,27 +94,40 @@ func (e *exchange) joinRateQueue(isRefused bool, now time.Time) {
 		r.queues[name] = queue
 		r.count.Add(1)
 	}
-	queue.memberCount++
-	e.rate = rateMember{queue: queue, joinTime: now}
+	e.rate.join(queue, now)
+	e.rate.isAdmitted, e.rate.isNew = false, true
+	queue.permitCount = 0
+	queue.resumeTime = now.Add(time.Duration(e.err.RetryAfterMilliseconds) * time.Millisecond)
+	queue.trialTime = queue.resumeTime
+	if e.err.QuotaName != "" {
+		queue.repeatCheckEpoch = e.epoch
+	}
 }
 
-// recordRateRefusal stops the writes under the same quota for delay.
-func (e *exchange) recordRateRefusal(delay time.Duration, now time.Time) {
-	r := &e.chain.rateQueues
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	e.joinRateQueue(true, now)
-	if queue := e.rate.queue; queue != nil {
-		e.rate.isAdmitted = false
-		queue.permitCount = 0
-		queue.resumeTime = now.Add(delay)
-		queue.trialTime = queue.resumeTime
+// needsRepeatCheck reports whether a member of a queue first asks if it is stored already, since no quota delays such
+// a repeat. That attempt cannot overtake the older writes. The caller holds rateQueues.mutex.
+func (e *exchange) needsRepeatCheck(write *writeRequest, epoch uint64) bool {
+	mayBeStored := e.isAmbiguous || write.wasAmbiguous || write.Key != record.Digest{} || write.Kind == record.KindWrite || write.Kind == record.KindObject
+	return mayBeStored && !e.rate.isNew && !e.rate.isAdmitted && e.rate.queue.repeatCheckEpoch == epoch
+}
+
+// markRepeatCheck precedes each attempt in epoch.
+func (e *exchange) markRepeatCheck(epoch uint64) {
+	write, isWrite := e.request.(*writeRequest)
+	if !isWrite {
+		return
 	}
+	if e.rate.queue != nil {
+		e.chain.rateQueues.mutex.Lock()
+		defer e.chain.rateQueues.mutex.Unlock()
+		e.rate.isRepeatCheck = e.needsRepeatCheck(write, epoch)
+	}
+	write.IsRepeatOnly = e.rate.isRepeatCheck
 }
 
 func (e *exchange) recordRateReceipt(now time.Time) {
 	queue := e.rate.queue
-	if queue == nil {
+	if queue == nil || e.rate.isRepeatCheck {
 		return
 	}
 	e.chain.rateQueues.mutex.Lock()
@@ -118,16 +140,23 @@ func (e *exchange) recordRateReceipt(now time.Time) {
 }
 
 // awaitRateTurn returns zero if no quota delays the next attempt. Otherwise it returns the time of the next try, unless the operation is notified first.
-func (e *exchange) awaitRateTurn(now time.Time) (retryTime time.Time) {
+func (e *exchange) awaitRateTurn(epoch uint64, now time.Time) (retryTime time.Time) {
 	r := &e.chain.rateQueues
 	if e.window == nil || e.rate.isAdmitted || e.isQueued() || e.slot.isHeld || r.count.Load() == 0 {
 		return time.Time{}
 	}
+	write, isWrite := e.request.(*writeRequest)
+	// No quota applies to a redirect.
+	if !isWrite || write.Kind == record.KindRedirect {
+		return time.Time{}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	e.joinRateQueue(false, now)
+	for _, name := range listQuotaNames(&write.WriteRequest) {
+		e.rate.join(r.queues[name], now)
+	}
 	queue := e.rate.queue
-	if queue == nil {
+	if queue == nil || e.rate.position == nil && e.needsRepeatCheck(write, epoch) {
 		return time.Time{}
 	}
 	if !queue.waiting.join(&e.rate.position, e.operation) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,12 +16,12 @@ import (
 func (m *mockCluster) limitByQuota(chain *mockChain, interval time.Duration) {
 	var debtEnd time.Duration
 	chain.intercept = interceptWrites(func() error {
-		if chain.writes[len(chain.writes)-1].Name != "lab1/camera" {
+		if write := chain.writes[len(chain.writes)-1]; write.Name != "lab1/camera" || write.IsRepeatOnly {
 			return nil
 		}
 		debtEnd = max(debtEnd, m.scheduler.Now())
 		if excess := debtEnd - m.scheduler.Now() - time.Second; excess > 0 {
-			return &Error{Code: ErrOverloaded, RetryAfterMilliseconds: 1 + uint32(min(excess, time.Second).Milliseconds())}
+			return &Error{Code: ErrOverloaded, QuotaName: "lab1/camera", RetryAfterMilliseconds: 1 + uint32(min(excess, time.Second).Milliseconds())}
 		}
 		debtEnd += interval
 		return nil
@@ -66,10 +67,44 @@ func TestRateQuotaDelaysNoOtherPrefix(t *testing.T) {
 				return
 			}
 			m.scheduler.Sleep(2 * time.Second)
-			if _, latency := m.appendText(c, "lab2/camera", "frame"); latency > 5*time.Millisecond {
-				t.Errorf("latency = %v, expected at most 5ms", latency)
+			for _, prefix := range []string{"lab2/camera", "lab1/sequencer"} {
+				if _, latency := m.appendText(c, prefix, "frame"); latency > 5*time.Millisecond {
+					t.Errorf("latency of %s = %v, expected at most 5ms", prefix, latency)
+				}
 			}
 		})
+	})
+}
+
+func TestRateQuotaDelaysNoRepeatAndKeepsTheOrderOfNewKeys(t *testing.T) {
+	const appendCount, interval = 500, 20 * time.Millisecond
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		appendKeyed := func(index int) {
+			_, err := c.Append(t.Context(), "lab1/camera", []byte("frame"), WithIdempotencyKey(fmt.Sprint(index)))
+			m.requireSuccess(err)
+		}
+		appendKeyed(0)
+		m.limitByQuota(m.chains[0], interval)
+		var order []int
+		platform.RunParallel(m.process, appendCount, appendCount, func(index int) {
+			if index > 0 {
+				m.scheduler.Sleep(time.Duration(index) * interval / 20)
+				appendKeyed(index)
+				order = append(order, index)
+				return
+			}
+			m.scheduler.Sleep(time.Second)
+			start := m.scheduler.Now()
+			appendKeyed(0)
+			if latency := m.scheduler.Now() - start; latency > 5*time.Millisecond {
+				t.Errorf("latency of the repeat = %v, expected at most 5ms", latency)
+			}
+		})
+		for position, index := range order {
+			if position > index+2 {
+				t.Fatalf("append %d ended at position %d, expected at most 2 later", index, position)
+			}
+		}
 	})
 }
 

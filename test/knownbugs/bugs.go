@@ -82,7 +82,6 @@ var openBugs = []bug{
 	{id: "interface-2", script: "plain_use_succeeds_falsely", argument: "presigned", isDeterministic: true},
 	{id: "reply-3", script: "plain_use_succeeds_falsely", argument: "bucket", isSlow: true, needs: "s3fs"},
 	{id: "interface-3", unreproduced: "no script is written yet"},
-	{id: "waiver-1", unreproduced: "seed 9415000102 of TestMirrorEventSeeds shows it at 62fe4f1f"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
 	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
 	{id: "uplink-1", unreproduced: "no script is written yet"},

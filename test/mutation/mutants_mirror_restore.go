@@ -131,7 +131,7 @@ var _ = registerMutants([]mutant{
 		{"mirror/recovery/history.go", "if isIncluded && s.valid[log] == nil", "if isIncluded && false && s.valid[log] == nil"},
 	}},
 	{"R34", "A new generation accepts a later rollback", testID{"test/rules", "TestR34RollbackAfterTheStartOfAGenerationIsNotAccepted"}, []edit{
-		{"mirror/repository/generation.go", "StartPositions = startPositions", "StartPositions = nil"},
+		{"mirror/repository/generation.go", "{\n\t\tr.generation.StartPositions = startPositions", "{\n\t\tr.generation.StartPositions = nil"},
 	}},
 	{"R35", "An inaccessible generation counts as empty", testID{"test/rules", "TestR35InaccessibleGenerationProvesNoLoss"}, []edit{
 		{"mirror/logreader/reader.go", "range inaccessible {", "range inaccessible[:0] {"},

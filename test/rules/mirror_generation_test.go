@@ -378,3 +378,38 @@ func TestRestoredChainKeepsTheSpaceThatItsCopyNeeds(t *testing.T) {
 		s.sendRead(receipts[len(receipts)-1]).expectData(strings.Repeat("x", blobBytes))
 	})
 }
+
+// The times are virtual.
+func TestWaiverTakesNoLongerWithSeveralGenerations(t *testing.T) {
+	t.Parallel()
+	measureWaiver := func(generationCount uint32) (duration time.Duration) {
+		runMirrorScriptWithSeeds(t, 0, 1, func(s *mirrorScript) {
+			s.mirrorEverything()
+			for generation := uint32(2); generation <= generationCount; generation++ {
+				s.enableGeneration(generation, loadAgentKeys())
+			}
+			s.mirrorEverything()
+			for range 6 {
+				s.appendBlob("lost blob")
+				s.restartAll()
+				s.waitForFinalSeals()
+			}
+			s.restoreChain()
+			s.store.Intercept = func(operation, _ string) error {
+				if operation == "list" {
+					s.sleep(40 * time.Millisecond)
+				}
+				return nil
+			}
+			start := s.control.Now()
+			s.startAgent()
+			s.waiveGap()
+			duration = s.control.Now().Sub(start)
+		})
+		return duration
+	}
+	one, five := measureWaiver(1), measureWaiver(5)
+	if t.Logf("one=%v five=%v", one, five); five > one*3/2 {
+		t.Errorf("the waiver took %v with 5 generations, expected at most 1.5 times the %v with one", five, one)
+	}
+}

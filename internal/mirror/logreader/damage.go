@@ -186,7 +186,7 @@ func (r *Reader) requireProof(log Log, objects []object, ranges rangeset.Set) er
 		}
 		if !isListed {
 			var err error
-			if records, _, err = r.Repository.ListAccessible(r.Context, layout.KindAbandoned.LogPrefix(log.Chain, log.ID)); err != nil {
+			if records, _, err = r.Repository.ListAccessible(r.Context, r.Runtime, layout.KindAbandoned.LogPrefix(log.Chain, log.ID)); err != nil {
 				return err
 			}
 			isListed = true

@@ -160,7 +160,7 @@ func (r *Reader) findListing(log Log) (*listing, uint64) {
 func (r *Reader) listStore(log Log) (objects []object, err error) {
 	records := map[layout.Key]repository.Entry{}
 	for _, kind := range []layout.Kind{layout.KindChunk, layout.KindVerified, layout.KindIncomplete, layout.KindPack, layout.KindSalvaged} {
-		entries, inaccessible, err := r.Repository.ListAccessible(r.Context, kind.LogPrefix(log.Chain, log.ID))
+		entries, inaccessible, err := r.Repository.ListAccessible(r.Context, r.Runtime, kind.LogPrefix(log.Chain, log.ID))
 		if err != nil {
 			return nil, err
 		}

@@ -108,7 +108,7 @@ func (i *Inspector) isMapOfFirstSite(m *cluster.Map) (bool, error) {
 
 // readRevocationLists returns the lists of m, and removes the names of the lost ones from it. A list is named by its content, so any generation's copy counts.
 func (i *Inspector) readRevocationLists(m *cluster.Map) (lists []*cluster.RevocationList, err error) {
-	entries, _, err := i.allLogs.ListInAllGenerations(i.ctx, layout.KindRevocations)
+	entries, _, err := i.allLogs.ListInAllGenerations(i.ctx, i.runtime, layout.KindRevocations)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func (i *Inspector) loadEvidence(chainID uint32) (*lineage.Evidence, error) {
 	evidence, start := &lineage.Evidence{}, i.repository.FindStartPosition(chainID)
 	if start.Epoch.Number > 0 {
 		for _, kind := range logKinds {
-			entries, inaccessible, err := i.allLogs.ListAccessible(i.ctx, kind.LogPrefix(chainID, start.Epoch))
+			entries, inaccessible, err := i.allLogs.ListAccessible(i.ctx, i.runtime, kind.LogPrefix(chainID, start.Epoch))
 			if err != nil {
 				return nil, err
 			}
@@ -96,7 +96,7 @@ func (i *Inspector) checkOtherGenerations(chainID uint32, history *cluster.Histo
 	if hasCheckpoint && !lacksStart {
 		return nil
 	}
-	generations, inaccessible, err := i.allLogs.ListOtherEpochs(i.ctx, chainID)
+	generations, inaccessible, err := i.allLogs.ListOtherEpochs(i.ctx, i.runtime, chainID)
 	for _, generation := range inaccessible {
 		i.losses.add(fmt.Errorf("generation %d may have further epochs of chain %d: %w", generation.Number, chainID, generation.Cause))
 	}

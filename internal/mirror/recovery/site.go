@@ -100,7 +100,7 @@ func (i *Inspector) InspectSite(lastEpochs map[uint32]cluster.EpochID, isSelecte
 }
 
 func (i *Inspector) listAuthorities(site *Site) error {
-	entries, inaccessible, err := i.allLogs.ListInAllGenerations(i.ctx, layout.KindAuthority)
+	entries, inaccessible, err := i.allLogs.ListInAllGenerations(i.ctx, i.runtime, layout.KindAuthority)
 	for _, entry := range entries {
 		site.Authorities = append(site.Authorities, entry.Name)
 		site.HasLastAuthorities = site.HasLastAuthorities || entry.Ancestor == 0 || !site.HasRun && i.repository.Includes(entry.Ancestor)

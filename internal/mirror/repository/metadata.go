@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 )
@@ -71,6 +72,6 @@ func (r *Repository) ReadRevocationList(ctx context.Context, key layout.Key) (li
 }
 
 // ListInAllGenerations is ListAccessible for a kind that is not inherited, but means the same in every generation: an authority or a revocation list.
-func (r *Repository) ListInAllGenerations(ctx context.Context, kind layout.Kind) ([]Entry, []InaccessibleGeneration, error) {
-	return r.listAccessible(ctx, r.listAllGenerations(), kind.Prefix())
+func (r *Repository) ListInAllGenerations(ctx context.Context, runtime platform.Runtime, kind layout.Kind) ([]Entry, []InaccessibleGeneration, error) {
+	return r.listAccessible(ctx, runtime, r.listAllGenerations(), kind.Prefix())
 }

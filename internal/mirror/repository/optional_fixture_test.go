@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
@@ -55,7 +56,7 @@ func TestOptionalRecordsAreReadable(t *testing.T) {
 	if actual := source.FindStartPosition(1); actual != fixtureStart {
 		t.Errorf("start position = %+v, expected %+v", actual, fixtureStart)
 	}
-	authorities, _, err := source.ListInAllGenerations(ctx, layout.KindAuthority)
+	authorities, _, err := source.ListInAllGenerations(ctx, platform.System{}, layout.KindAuthority)
 	if err != nil || len(authorities) != 1 || authorities[0].Key != fixtureAuthority {
 		t.Errorf("authorities = %+v, %v; expected %v", authorities, err, fixtureAuthority)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
@@ -91,30 +92,36 @@ type InaccessibleGeneration struct {
 	Cause error
 }
 
+// generationConcurrency generations are listed at once. Each proof of a loss lists its log in all of them.
+const generationConcurrency = 8
+
 // ListAccessible is ListAll that goes on after the generations that it returns as inaccessible.
-func (r *Repository) ListAccessible(ctx context.Context, directory string) ([]Entry, []InaccessibleGeneration, error) {
-	return r.listAccessible(ctx, r.listGenerations(directory), directory)
+func (r *Repository) ListAccessible(ctx context.Context, runtime platform.Runtime, directory string) ([]Entry, []InaccessibleGeneration, error) {
+	return r.listAccessible(ctx, runtime, r.listGenerations(directory), directory)
 }
 
-func (r *Repository) listAccessible(ctx context.Context, generations []uint32, directory string) (entries []Entry, inaccessible []InaccessibleGeneration, err error) {
-	for _, generation := range generations {
-		err := r.listGeneration(ctx, generation, directory, func(entry Entry) { entries = append(entries, entry) })
-		if isInaccessible(err) && !r.Includes(generation) {
+func (r *Repository) listAccessible(ctx context.Context, runtime platform.Runtime, generations []uint32, directory string) (_ []Entry, inaccessible []InaccessibleGeneration, _ error) {
+	listings, failures := make([][]Entry, len(generations)), make([]error, len(generations))
+	platform.RunParallel(runtime, len(generations), generationConcurrency, func(index int) {
+		failures[index] = r.listGeneration(ctx, generations[index], directory, func(entry Entry) { listings[index] = append(listings[index], entry) })
+	})
+	for index, generation := range generations {
+		if err := failures[index]; isInaccessible(err) && !r.Includes(generation) {
 			inaccessible = append(inaccessible, InaccessibleGeneration{generation, &UnreadableError{r.formatPrefix(generation) + directory, err}})
 		} else if err != nil {
 			return nil, nil, err
 		}
 	}
-	return entries, inaccessible, nil
+	return slices.Concat(listings...), inaccessible, nil
 }
 
 // ListOtherEpochs returns, for each earlier generation that IncludeOtherGenerations has added, the latest first, the keys of a chain's projections.
-func (r *Repository) ListOtherEpochs(ctx context.Context, chainID uint32) (epochs [][]Entry, inaccessible []InaccessibleGeneration, err error) {
+func (r *Repository) ListOtherEpochs(ctx context.Context, runtime platform.Runtime, chainID uint32) (epochs [][]Entry, inaccessible []InaccessibleGeneration, err error) {
 	for _, generation := range r.otherGenerations {
 		if generation > r.Root.Generation {
 			continue
 		}
-		entries, failures, err := r.listAccessible(ctx, []uint32{generation}, layout.KindProjection.ChainPrefix(chainID))
+		entries, failures, err := r.listAccessible(ctx, runtime, []uint32{generation}, layout.KindProjection.ChainPrefix(chainID))
 		if err != nil {
 			return nil, nil, err
 		}

@@ -172,6 +172,9 @@ func (h *Head) chargeQuotas(w *Write) *protocol.Error {
 	if w.Kind == record.KindRedirect {
 		return nil
 	}
+	if w.IsRepeatOnly {
+		return &protocol.Error{Code: protocol.Overloaded, Message: "the write is new, and waits for a rate quota", RetryAfterMilliseconds: 1}
+	}
 	refusal := h.Quotas.Admit(w.selectPrefix(), w.Kind == record.KindObject, w.PayloadBytes())
 	// An older client knows this code as a final refusal that says nothing about its earlier attempts.
 	if refusal != nil && refusal.Code == protocol.QuotaExceeded && w.Request.Version() < protocol.NegotiationVersion {

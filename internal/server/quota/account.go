@@ -74,6 +74,7 @@ func (a *account) checkRate(sizeBytes uint64, now time.Time) *protocol.Error {
 	}
 	a.rateRefusalCount++
 	refusal := protocol.Errorf(protocol.Overloaded, "the writes to %q exceed its quota of %d bytes per second", a.limits.Name, a.limits.BytesPerSecond)
+	refusal.QuotaName = a.limits.Name
 	refusal.RetryAfterMilliseconds = 1 + uint32(1000*min(excessBytes/share, maxRetryDelay.Seconds()))
 	return refusal
 }

@@ -43,6 +43,8 @@ type WriteRequest struct {
 	// IsForward marks a KindRedirect that sends the key's appends at Hop to another chain,
 	// unless this chain already has the key's blob or a forward for Hop.
 	IsForward bool
+	// IsRepeatOnly makes the head refuse the write as a rate quota does, unless it is stored already. Only a head that has set Error.QuotaName accepts it.
+	IsRepeatOnly bool
 	// StartMilliseconds, unless zero, is the Unix time at which the client's call began. A head serves each client's oldest
 	// write first. v0.5 refuses it.
 	StartMilliseconds uint64
@@ -51,7 +53,7 @@ type WriteRequest struct {
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *WriteRequest) Append(data []byte) []byte {
-	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1 || r.IsPinned && r.Key == record.Digest{}, r.Hop > 1, r.IsForward, r.StartMilliseconds != 0)
+	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1 || r.IsPinned && r.Key == record.Digest{}, r.Hop > 1, r.IsForward, r.StartMilliseconds != 0, r.IsRepeatOnly)
 	if r.Hop > 1 {
 		data = codec.AppendVarint(data, r.Hop)
 	}
@@ -66,7 +68,7 @@ func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
 	r.Epoch = ReadEpoch(decoder)
 	var isFirstHopOrPinned, hasHop, hasStart bool
-	decoder.ReadFlags(&r.IsRetry, &isFirstHopOrPinned, &hasHop, &r.IsForward, &hasStart)
+	decoder.ReadFlags(&r.IsRetry, &isFirstHopOrPinned, &hasHop, &r.IsForward, &hasStart, &r.IsRepeatOnly)
 	r.Hop, r.StartMilliseconds = 0, 0
 	if hasHop {
 		r.Hop = decoder.ReadVarint()

@@ -48,7 +48,8 @@
 //	               (varints), checksum (8), writer (16), sequence and acknowledged sequence
 //	               (varints), key (16, optional), attributes (string)
 //	write          epoch, flags (1: bit 0 retry, bit 1 hop is 1 with a key and pinned without,
-//	               bit 2 hop follows, bit 3 forward), hop (varint, optional), record, payload
+//	               bit 2 hop follows, bit 3 forward, bit 4 start follows, bit 5 repeat only), hop and
+//	               start (varints, optional), record, payload
 //	receipt        file (string), offset and length (varints), checksum (8), copies (1)
 //	read           epoch, ReadMode (1; bit 7 needs holder), name (string), offset and length (varints)
 //	read reply     CRC-64/NVME of the data (8), data; also the reply to TypeIndex

@@ -46,6 +46,8 @@ type Error struct {
 	IsFenced bool `json:"is_fenced,omitempty"`
 	// RetryAfterMilliseconds is set, with Overloaded, if a quota limits the rate of the write. The chain itself is not overloaded.
 	RetryAfterMilliseconds uint32 `json:"retry_after_ms,omitempty"`
+	// QuotaName is that of the quota whose rate the write has exceeded. v0.6 omits it.
+	QuotaName string `json:"quota,omitempty"`
 	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map. With SlotChain it is the server's.
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// SlotChain is set, with InvalidArgument, if the request for a name or key must go to that chain instead.
