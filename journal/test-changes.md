@@ -377,3 +377,4 @@ The reader itself wrote the narrower exemption and the two checks of the head, s
 | Five lists of expected uploads in `internal/mirror/agent` have each map and projection twice | They are still exact, and in order |
 | `TestSiteRestoreRefusesAForkedOrDamagedHistory` damages both copies | `TestR36RestoreNeedsOneCopyOfEachMapAndProjection` covers one |
 | `TestRestoreNamesAPackWhoseStartOrEndIsDamaged` also damages the pack's record | `TestRestoreReturnsAPackWhoseStartOrEndIsDamaged` requires every blob if that is intact |
+| The simulation's operator passes `--accept-data-loss` if a refusal names only maps whose upload the store has damaged | That refusal is new. The store's own record must confirm each named map, and every check of the data still follows |

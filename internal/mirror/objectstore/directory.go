@@ -67,7 +67,9 @@ func (d *Directory) classifyError(err error) error {
 
 // isUnreadable reports whether err may concern only one file or directory. XFS and ext4 return EBADMSG and EUCLEAN for corrupt metadata.
 func isUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errCorruptMetadata) || errors.Is(err, fs.ErrPermission)
+	// With O_DIRECT, Linux reports a medium error as ENODATA, and a failed integrity check as EILSEQ.
+	causes := []error{syscall.EIO, syscall.EBADMSG, syscall.ENODATA, syscall.EILSEQ, errCorruptMetadata, fs.ErrPermission}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // classifyReadError is classifyError for a read of one file or directory.

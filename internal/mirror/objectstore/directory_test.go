@@ -22,7 +22,7 @@ func TestDirectoryNamesTheCauseOfAFailure(t *testing.T) {
 }
 
 func TestReadErrorProvesNoDamage(t *testing.T) {
-	for _, cause := range []error{syscall.EIO, syscall.EBADMSG, errCorruptMetadata, syscall.EACCES} {
+	for _, cause := range []error{syscall.EIO, syscall.EBADMSG, syscall.ENODATA, syscall.EILSEQ, errCorruptMetadata, syscall.EACCES} {
 		actual := NewDirectory("/mirror").classifyReadError(fmt.Errorf("read: %w", cause))
 		if !errors.Is(actual, ErrUnreadable) || protocol.ClassifyRead(actual) != protocol.ReadUnknown {
 			t.Errorf("error = %v, expected an unknown result that concerns one object", actual)

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -51,6 +52,8 @@ type S3 struct {
 	core           *minio.Core
 	location       string
 	bucket, prefix string
+	// referenceKey is nil, or the first object that a request has returned. That is a generation's record, which is never deleted.
+	referenceKey atomic.Pointer[string]
 }
 
 // NewS3 returns a store that connects on first use, and only to config.Endpoint. The library replaces Amazon's global endpoint by the region's.
@@ -209,26 +212,6 @@ func (s *S3) putParts(ctx context.Context, name string, part []byte, content io.
 	}
 	_, err = s.core.CompleteMultipartUpload(ctx, s.bucket, name, uploadID, parts, putOptions)
 	return err
-}
-
-// Get implements Store.
-func (s *S3) Get(ctx context.Context, key string, offset, lengthBytes int64) (io.ReadCloser, error) {
-	var options minio.GetObjectOptions
-	if lengthBytes > 0 {
-		_ = options.SetRange(offset, offset+lengthBytes-1) // The range is valid.
-	} else if offset > 0 {
-		_ = options.SetRange(offset, 0) // This means up to the end.
-	}
-	body, object, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, options)
-	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, nil
-	}
-	// Size is that of the response. The bytes from another offset would look like damage.
-	if err == nil && lengthBytes > 0 && object.Size > lengthBytes {
-		_ = body.Close() // Nothing was written.
-		return nil, protocol.Errorf(protocol.Unavailable, "store %s, or a proxy before it, ignores the Range header of a request for %s", s, key)
-	}
-	return body, s.classifyError(key, err)
 }
 
 func (s *S3) listObjects(ctx context.Context, directory string, isRecursive bool, visit func(Object)) error {

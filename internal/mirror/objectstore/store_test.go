@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,6 +71,59 @@ func TestS3NamesTheCauseOfARefusal(t *testing.T) {
 		if err := store.Put(t.Context(), "key", strings.NewReader("x")); !errors.Is(err, testCase.expected) || !strings.Contains(err.Error(), testCase.fragment) {
 			t.Errorf("%s: Put = %v, expected %v with %q", testCase.code, err, testCase.expected, testCase.fragment)
 		}
+	}
+}
+
+func TestS3CallsAnObjectUnreadableOnlyIfItKeepsFailingWhileAnotherIsRead(t *testing.T) {
+	const always = 1000
+	refuse := func(status int, code string) func(http.ResponseWriter) {
+		return func(response http.ResponseWriter) {
+			response.WriteHeader(status)
+			fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", code)
+		}
+	}
+	breakOff := func(response http.ResponseWriter) {
+		response.Header().Set("Content-Length", "100")
+		fmt.Fprint(response, "start")
+	}
+	for name, testCase := range map[string]struct {
+		fail                       func(http.ResponseWriter)
+		failureCount               int32
+		failsEveryObject, expected bool
+	}{
+		"damaged":             {refuse(http.StatusServiceUnavailable, "SlowDownRead"), always, false, true},
+		"damaged in its body": {breakOff, always, false, true},
+		"denied":              {refuse(http.StatusForbidden, "AccessDenied"), always, false, true},
+		"broken connection":   {breakOff, 1, false, false},
+		"throttled":           {refuse(http.StatusServiceUnavailable, "SlowDown"), always, false, false},
+		"outage":              {refuse(http.StatusInternalServerError, "InternalError"), always, true, false},
+		"revoked credentials": {refuse(http.StatusForbidden, "AccessDenied"), always, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var failureCount atomic.Int32
+			store := startMockBucket(t, 0, func(response http.ResponseWriter, request *http.Request) {
+				response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+				isAffected := strings.HasSuffix(request.URL.Path, "/chunk") || testCase.failsEveryObject && failureCount.Load() > 0
+				if isAffected && failureCount.Add(1) <= testCase.failureCount {
+					testCase.fail(response)
+				} else {
+					fmt.Fprint(response, "content")
+				}
+			})
+			readObject := func(key string) error {
+				body, err := store.Get(t.Context(), key, 0, 0)
+				if err == nil {
+					defer body.Close()
+					_, err = io.ReadAll(body)
+				}
+				return err
+			}
+			testutil.RequireNoError(t, readObject("generation"))
+			if err := readObject("chunk"); protocol.ClassifyRead(err) != protocol.ReadUnknown || errors.Is(err, objectstore.ErrUnreadable) != testCase.expected {
+				t.Errorf("error = %v, expected an unknown result, and is_unreadable=%t", err, testCase.expected)
+			}
+		})
 	}
 }
 

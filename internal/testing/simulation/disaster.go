@@ -155,6 +155,9 @@ func (s *simulation) restoreFromMirror(d disaster) error {
 	command := func(restore admin.Restore) (*admin.Plan, error) {
 		if d.isSite {
 			plan, err := admin.RestoreSite(context.Background(), restore, site)
+			if restore.AcceptsDataLoss = s.namesOnlyFailedMapUploads(err); restore.AcceptsDataLoss {
+				plan, err = admin.RestoreSite(context.Background(), restore, site)
+			}
 			s.followGenerationAdvice(&site, err)
 			return plan, err
 		}

@@ -4,16 +4,21 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/mirror/agent"
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/recovery"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/registry"
@@ -129,6 +134,34 @@ func (s *simulation) abandonRestore() {
 	if s.holdFor(s.DrawDuration(0, 10*time.Second)) {
 		s.enableMirror(false)
 	}
+}
+
+var lostMapLine = regexp.MustCompile(`^cluster map version (\d+) is damaged or missing`)
+
+// namesOnlyFailedMapUploads reports whether err refuses a restore only for maps of which the store has a damaged copy, and no intact one beside that.
+func (s *simulation) namesOnlyFailedMapUploads(err error) bool {
+	if !errors.Is(err, recovery.ErrWouldLoseData) {
+		return false
+	}
+	// The first line and the last one name no loss.
+	lines := strings.Split(err.Error(), "\n")
+	for _, line := range lines[1 : len(lines)-1] {
+		match := lostMapLine.FindStringSubmatch(line)
+		if match == nil {
+			return false
+		}
+		hasIntactCopy := map[string]bool{}
+		for key, object := range s.mirror.store.objects {
+			if directory := path.Dir(key); object.isPresent && object.key.Kind == layout.KindMap && fmt.Sprint(object.key.Number) == match[1] {
+				hasIntactCopy[directory] = hasIntactCopy[directory] || object.isIntact
+			}
+		}
+		if !slices.Contains(slices.Collect(maps.Values(hasIntactCopy)), false) {
+			return false
+		}
+	}
+	s.counters["restore: damaged map given up"]++
+	return true
 }
 
 var generationAdvice = regexp.MustCompile(`--generation (\d+) restores`)
