@@ -66,7 +66,7 @@ type s3Body struct {
 func (b *s3Body) Read(destination []byte) (int, error) {
 	count, err := b.ReadCloser.Read(destination)
 	b.offset += int64(count)
-	if err != nil && err != io.EOF { // A wrapped EOF is a failure.
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = b.store.classifyReadError(b.ctx, b.key, b.offset, err)
 	}
 	return count, err
