@@ -8,7 +8,7 @@ They were fixed as three rules, R34 to R36, and not one by one. No speed was mea
 The comparisons are in package `lineage`. The agent, `mirror verify`, `enable` and both restores call them.
 
 - **Evidence is keys, not valid objects.** The agent compared the cluster with what it had read back, so a damaged or unreadable chunk hid a rollback. Only committed bytes get a key, so the key is enough.
-- **Maps have no parent checksum.** Adding one changes the map's format, and so needs a finished upgrade. Instead a map must have the mirrored one's chains and gaps, and at least its version.
+- **Maps have no parent checksum.** Adding one changes the map's format, and so needs a finished upgrade. Instead a map must have the mirrored one's chains, gaps and [revocations](bugs/operator-rolled-back-map-replaces-mirrored-revocation.md), and at least its version.
   A running agent therefore misses a rollback that is followed by as many changes of the map before its next poll, unless an epoch differs. The next version then replaces the mirrored one.
 - **A conflict of maps can end.** Servers merge the branches of a forked registry, so a later map that contains the mirror's starts a new session. A conflict of epochs or logs stays.
 - **A stale server is no rollback.** Asking the registry whenever a server lags would cost one read per chain and change of the map. The agent asks after three such polls.

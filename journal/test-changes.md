@@ -378,3 +378,4 @@ The reader itself wrote the narrower exemption and the two checks of the head, s
 | `TestSiteRestoreRefusesAForkedOrDamagedHistory` damages both copies | `TestR36RestoreNeedsOneCopyOfEachMapAndProjection` covers one |
 | `TestRestoreNamesAPackWhoseStartOrEndIsDamaged` also damages the pack's record | `TestRestoreReturnsAPackWhoseStartOrEndIsDamaged` requires every blob if that is intact |
 | The simulation's operator passes `--accept-data-loss` if a refusal names only maps whose upload the store has damaged | That refusal is new. The store's own record must confirm each named map, and every check of the data still follows |
+| "other content" of `TestPollDetectsARollbackOfTheMap` differs in a chain's usage, not in a revocation | The map that ends that conflict would otherwise drop a revocation, which is now a rollback, and a new case |

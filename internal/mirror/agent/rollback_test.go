@@ -22,7 +22,7 @@ func (f *uploadFixture) setServerMap(m *cluster.Map, isRegistryDown bool) {
 }
 
 func TestPollDetectsARollbackOfTheMap(t *testing.T) {
-	// Each change is applied to a copy of the mirror's map, which has version 5, two chains and a gap.
+	// Each change is applied to a copy of the mirror's map, which has version 5, two chains, a gap and a revocation.
 	for _, testCase := range []struct {
 		name                           string
 		change                         func(m *cluster.Map)
@@ -31,7 +31,8 @@ func TestPollDetectsARollbackOfTheMap(t *testing.T) {
 		{"same map", func(*cluster.Map) {}, false, false},
 		{"later map", func(m *cluster.Map) { m.Version++ }, false, false},
 		{"lower version", func(m *cluster.Map) { m.Version-- }, false, true},
-		{"other content", func(m *cluster.Map) { m.RevokedTokens = []string{"01"} }, true, true},
+		{"other content", func(m *cluster.Map) { m.Chains[0].UsedPercent = 1 }, true, true},
+		{"higher version without the revocation", func(m *cluster.Map) { m.Version, m.RevokedTokens = 1005, nil }, false, true},
 		{"higher version without a chain", func(m *cluster.Map) { m.Version, m.Chains = 1005, m.Chains[:1] }, false, true},
 		{"higher version without the gap", func(m *cluster.Map) { m.Version, m.Chains[0].Gap = 1005, nil }, false, true},
 	} {
@@ -44,7 +45,7 @@ func TestPollDetectsARollbackOfTheMap(t *testing.T) {
 				mirrored := f.getMap().Next()
 				mirrored.AddChain([]cluster.Server{{Name: "b", Address: "b:1"}})
 				mirrored.Chains[0].AddGapLog(cluster.GapLog{Epoch: 1})
-				mirrored.Version = 5
+				mirrored.Version, mirrored.RevokedTokens = 5, []string{"01"}
 				current := mirrored.Next()
 				current.Version = mirrored.Version
 				testCase.change(current)

@@ -27,7 +27,7 @@ func CheckMapVersion(current *cluster.Map, mirroredVersion uint64) error {
 	return nil
 }
 
-// CheckMap fails unless current equals mirrored, or is a later map with all its chains and gaps. mirrored may be nil.
+// CheckMap fails unless current equals mirrored, or is a later map with all its chains, gaps and revocations. mirrored may be nil.
 func CheckMap(current, mirrored *cluster.Map) error {
 	if mirrored == nil || mirrored == current {
 		return nil
@@ -46,6 +46,21 @@ func CheckMap(current, mirrored *cluster.Map) error {
 		if chain.Gap != nil && slices.ContainsFunc(chain.Gap.Logs, isMissing) {
 			return fmt.Errorf("%w: cluster map version %d lacks a restore of chain %d, which version %d had", ErrMapNotContained, current.Version, chain.ID, mirrored.Version)
 		}
+	}
+	return checkRevocations(current, mirrored)
+}
+
+// checkRevocations needs no list's content, so it takes a further list for the one into which the recent revocations have moved.
+func checkRevocations(current, mirrored *cluster.Map) error {
+	listMissing := func(expected, actual []string) []string {
+		return slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return slices.Contains(actual, name) })
+	}
+	missing := listMissing(mirrored.RevocationLists, current.RevocationLists)
+	if len(missing) == 0 && len(current.RevocationLists) == len(mirrored.RevocationLists) {
+		missing = listMissing(mirrored.RevokedTokens, current.RevokedTokens)
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("%w: cluster map version %d lacks the revocation %s, which version %d had", ErrMapNotContained, current.Version, missing[0], mirrored.Version)
 	}
 	return nil
 }

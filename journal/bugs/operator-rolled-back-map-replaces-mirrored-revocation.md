@@ -1,0 +1,9 @@
+# A second agent mirrored a rolled-back map, and a restore revived a token
+
+- **Found by:** a model, acting as a tester.
+- **How it showed:** A cluster was rolled back to before a revocation, and changed its map twice. The agent of an idle chain saw no loss, and uploaded that map. A restore took it, and the revoked token read data.
+- **Cause:** A map counted as a successor if it had the mirrored one's chains and gaps.
+- **Fix:** It must also have its revocations. Revoking the token again ends that conflict.
+- **What remains:** A rolled-back cluster that moves its recent revocations to a new list, which takes 512 of them, passes. Quotas and weights are not compared, since a later map may change them.
+- **Rejected:** A restore that merges the revocations of all maps would read every map of a decade.
+- **Test:** `TestLaterMapMustHaveTheMirroredRevocations`.
