@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
@@ -30,12 +32,15 @@ type blobRecheck struct {
 	lostCount     int
 	lost          []recheckedBlob
 	retainedBytes int
+	// files has at least the open files of recheckedBlobs.
+	files []*spill.Queue
 }
 
 type recheckedBlob struct {
 	stored protocol.Receipt
-	// data is the source's part for the blob. It is nil without a source.
+	// data or file has the source's part for the blob. Both are nil without a source.
 	data *buffer.Buffer
+	file *spill.Queue
 	// loss is the ErrDataLost of the blob, or nil if it is readable.
 	loss error
 }
@@ -70,6 +75,9 @@ func (b *blobRecheck) release() {
 	for _, blob := range b.lost {
 		blob.data.Release()
 	}
+	for _, file := range b.files {
+		file.Close()
+	}
 }
 
 func (b *blobRecheck) checkBlobs(ctx context.Context) error {
@@ -91,15 +99,14 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 			// The blob exceeds the buffer, so its bytes are held only to restore it.
 			err := b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, nil))
 			if err == nil {
-				return b.consumeSourcePart(ctx, pointer, nil)
+				return b.consumeSourcePart(ctx, pointer, func([]byte) {})
 			}
 			if !errors.Is(err, ErrDataLost) {
 				return err
 			}
 		}
 		if b.hasSource {
-			var err error
-			if blob.data, err = b.readSourcePart(ctx, pointer); err != nil {
+			if err := b.readSourcePart(ctx, pointer, &blob); err != nil {
 				return err
 			}
 		}
@@ -127,24 +134,41 @@ func (b *blobRecheck) correctIndex(ctx context.Context, pointer manifest.BlobPoi
 	return err
 }
 
-// readSourcePart returns the source's bytes for pointer, or errOtherContent if they evidently differ.
-func (b *blobRecheck) readSourcePart(ctx context.Context, pointer manifest.BlobPointer) (*buffer.Buffer, error) {
-	if b.exceedsBuffer(pointer) {
-		// No other blob is being checked, since such a small buffer has a pipeline of depth 1.
-		if err := admission.ReserveExcess(ctx, b.retainedBytes+int(pointer.Length)); err != nil {
-			return nil, err
-		}
+// readSourcePart gives blob the source's bytes for pointer. It returns errOtherContent if they evidently differ.
+func (b *blobRecheck) readSourcePart(ctx context.Context, pointer manifest.BlobPointer, blob *recheckedBlob) error {
+	if b.exceedsBuffer(pointer) && admission.HasExcessReserver(ctx) {
+		// A gateway's caller may send slowly, so the bytes take memory only while they are compared.
+		blob.file = &spill.Queue{}
+		b.files = append(b.files, blob.file)
+		return b.consumeSourcePart(ctx, pointer, blob.file.Write)
 	}
-	part := buffer.Get(int(pointer.Length))
-	if err := b.consumeSourcePart(ctx, pointer, part.Bytes); err != nil {
-		part.Release()
-		return nil, err
-	}
-	return part, nil
+	blob.data = buffer.Get(int(pointer.Length))
+	unfilled := blob.data.Bytes
+	return b.consumeSourcePart(ctx, pointer, func(step []byte) { unfilled = unfilled[copy(unfilled, step):] })
 }
 
-// consumeSourcePart is readSourcePart into destination, which may be nil.
-func (b *blobRecheck) consumeSourcePart(ctx context.Context, pointer manifest.BlobPointer, destination []byte) error {
+// withSourcePart calls compare with the source's part for blob, which is nil without a source.
+func (blob *recheckedBlob) withSourcePart(ctx context.Context, compare func(*buffer.Buffer) error) error {
+	if blob.file == nil {
+		return compare(blob.data)
+	}
+	reservation, err := admission.ReserveExcess(ctx, int(blob.stored.Length))
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	data := buffer.Get(int(blob.stored.Length))
+	defer data.Release()
+	blob.file.Rewind()
+	blob.file.Read(data.Bytes)
+	if err := blob.file.Err(); err != nil {
+		return protocol.Errorf(ErrOverloaded, "the server has no room for a blob of this repeated upload: %v", err)
+	}
+	return compare(data)
+}
+
+// consumeSourcePart is readSourcePart that passes the bytes to write, which must not retain them.
+func (b *blobRecheck) consumeSourcePart(ctx context.Context, pointer manifest.BlobPointer, write func([]byte)) error {
 	var actual checksum.Sum
 	for remainingBytes := int(pointer.Length); remainingBytes > 0; {
 		if len(b.unread) == 0 {
@@ -159,7 +183,7 @@ func (b *blobRecheck) consumeSourcePart(ctx context.Context, pointer manifest.Bl
 		b.unread = b.unread[len(step):]
 		remainingBytes -= len(step)
 		actual = actual.Extend(step)
-		destination = destination[copy(destination, step):]
+		write(step)
 	}
 	if actual != pointer.Checksum {
 		return errOtherContent
@@ -176,7 +200,7 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 		needsBytes = errors.Is(err, ErrDataLost) && !b.isReadOnly
 	}
 	if needsBytes {
-		err = b.compareWithSource(ctx, blob)
+		err = blob.withSourcePart(ctx, func(data *buffer.Buffer) error { return b.compareWithSource(ctx, blob.stored, data) })
 	}
 	switch {
 	case errors.Is(err, ErrDataLost):
@@ -190,10 +214,10 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 
 // compareWithSource lets a gateway compare a short blob of a version 1 object for a caller that may not read.
 // A forged manifest could point to any short record, but its author cannot know the ID of that record's writer.
-func (b *blobRecheck) compareWithSource(ctx context.Context, blob recheckedBlob) (err error) {
-	comparison := newBlobComparison(blob.stored, blob.data)
-	if b.existing.SHA256.IsZero() && blob.data != nil && blob.stored.Length < record.BlockBytes && access.AuthorizeCaller(ctx, access.Read) != nil {
-		if comparison.isFromManifestWriter, err = b.existing.isFromManifestWriter(ctx, blob.stored); err != nil {
+func (b *blobRecheck) compareWithSource(ctx context.Context, stored protocol.Receipt, data *buffer.Buffer) (err error) {
+	comparison := newBlobComparison(stored, data)
+	if b.existing.SHA256.IsZero() && data != nil && stored.Length < record.BlockBytes && access.AuthorizeCaller(ctx, access.Read) != nil {
+		if comparison.isFromManifestWriter, err = b.existing.isFromManifestWriter(ctx, stored); err != nil {
 			return err
 		}
 	}
@@ -250,6 +274,10 @@ func (b *blobRecheck) retainIfLost(blob recheckedBlob) error {
 	}
 	if blob.loss == nil || len(b.lost) > 0 && b.retainedBytes+int(blob.stored.Length) > b.bufferBytes/2 {
 		blob.data.Release()
+		if blob.file != nil {
+			blob.file.Close()
+			b.files = slices.DeleteFunc(b.files, func(file *spill.Queue) bool { return file == blob.file })
+		}
 		return nil
 	}
 	b.lost = append(b.lost, blob)
@@ -261,12 +289,14 @@ func (b *blobRecheck) retainIfLost(blob recheckedBlob) error {
 func (b *blobRecheck) restoreLost(ctx context.Context) error {
 	for _, blob := range b.lost {
 		reason := protocol.AsError(blob.loss).Message
-		if b.existing.SHA256.IsZero() || blob.data == nil {
+		if b.existing.SHA256.IsZero() || !b.hasSource {
 			return protocol.Errorf(ErrDataLost, "object %q is unreadable and was not restored, so keep its source: %s", b.name, reason)
 		}
-		comparison := newBlobComparison(blob.stored, blob.data)
-		comparison.IsDigestVerified = true
-		err := b.client.startOperation(ctx).compareBlob(comparison)
+		err := blob.withSourcePart(ctx, func(data *buffer.Buffer) error {
+			comparison := newBlobComparison(blob.stored, data)
+			comparison.IsDigestVerified = true
+			return b.client.startOperation(ctx).compareBlob(comparison)
+		})
 		if errors.Is(err, ErrPermissionDenied) {
 			return protocol.Errorf(ErrDataLost, "object %q is unreadable; keep its source, and repeat this upload with an unscoped admin token to restore it: %s", b.name, reason)
 		}

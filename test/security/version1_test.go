@@ -3,17 +3,22 @@
 package security_test
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -93,25 +98,39 @@ func TestFilesIgnoresAPointerToAnUnknownEpochInADegradedChain(t *testing.T) {
 	}
 }
 
-func TestRepeatedUploadChargesABlobThatExceedsItsWindow(t *testing.T) {
+// The uploads need more than any pool has if each holds its blob while it waits for the rest.
+func TestSlowRepeatedUploadsHoldNoBlobInMemory(t *testing.T) {
 	t.Parallel()
+	const uploadCount = 24
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	writer := createWriter(t, c)
-	putVersion1Object(t, c, writer, "old", make([]byte, client.MaxBlobBytes))
+	content := clustertest.GenerateContent(client.MaxBlobBytes)
+	putVersion1Object(t, c, writer, "old", content)
 	server := c.Inventory.Servers[0]
-	waitForStreamBytes := func(expected int) {
-		c.WaitForStatus(server.Name, fmt.Sprintf("uses %d bytes of http_streams", expected), func(status protocol.ServerStatus) bool {
-			return slices.ContainsFunc(status.Memory, func(pool admission.PoolStatus) bool { return pool.Name == "http_streams" && pool.UsedBytes == expected })
-		})
+	var conns []net.Conn
+	for range uploadCount {
+		dialer := tls.Dialer{Config: writer.tls}
+		conn, err := dialer.DialContext(t.Context(), "tcp", fmt.Sprint(server.Address, ":", server.Port+1))
+		testutil.RequireNoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "PUT /v1/objects/old HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", writer.token, len(content), content[:len(content)-100])
+		testutil.RequireNoError(t, err)
+		conns = append(conns, conn)
 	}
-	dialer := tls.Dialer{Config: writer.tls}
-	conn, err := dialer.DialContext(t.Context(), "tcp", fmt.Sprint(server.Address, ":", server.Port+1))
-	testutil.RequireNoError(t, err)
-	defer conn.Close()
-	const windowBytes = 2 << 20
-	_, err = fmt.Fprintf(conn, "PUT /v1/objects/old HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", writer.token, windowBytes, make([]byte, windowBytes/2))
-	testutil.RequireNoError(t, err)
-	waitForStreamBytes(windowBytes + client.MaxBlobBytes)
-	conn.Close()
-	waitForStreamBytes(0)
+	for index, conn := range conns {
+		rest, expected := content[len(content)-100:], http.StatusCreated
+		if index%2 == 1 {
+			rest, expected = testutil.BuildCollision(rest, 0), http.StatusConflict
+		}
+		_, err := conn.Write(rest)
+		testutil.RequireNoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		testutil.RequireNoError(t, err)
+		if response.Body.Close(); response.StatusCode != expected {
+			t.Errorf("upload %d: status = %d, expected %d", index, response.StatusCode, expected)
+		}
+	}
+	c.WaitForStatus(server.Name, "uses no memory for HTTP", func(status protocol.ServerStatus) bool {
+		return !slices.ContainsFunc(status.Memory, func(pool admission.PoolStatus) bool { return strings.Contains(pool.Name, "http") && pool.UsedBytes > 0 })
+	})
 }

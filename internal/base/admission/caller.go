@@ -37,16 +37,17 @@ func ExtractTag(ctx context.Context) Tag {
 type excessKey struct{}
 
 // WithExcessReserver returns a context for which ReserveExcess calls reserve.
-func WithExcessReserver(ctx context.Context, reserve func(totalBytes int) error) context.Context {
+func WithExcessReserver(ctx context.Context, reserve func(sizeBytes int) (Reservation, error)) context.Context {
 	return context.WithValue(ctx, excessKey{}, reserve)
 }
 
-// ReserveExcess lets a transfer hold totalBytes besides its stream's buffer, until its request ends.
-func ReserveExcess(ctx context.Context, totalBytes int) error {
-	if reserve, isLimited := ctx.Value(excessKey{}).(func(int) error); isLimited {
-		return reserve(totalBytes)
-	}
-	return nil
+// HasExcessReserver reports whether ctx is from WithExcessReserver.
+func HasExcessReserver(ctx context.Context) bool { return ctx.Value(excessKey{}) != nil }
+
+// ReserveExcess lets a transfer hold sizeBytes besides its stream's buffer, but not while it waits for its caller.
+// HasExcessReserver must be true.
+func ReserveExcess(ctx context.Context, sizeBytes int) (Reservation, error) {
+	return ctx.Value(excessKey{}).(func(int) (Reservation, error))(sizeBytes)
 }
 
 // Cancellation reports that a result is no longer needed. The zero value and nil are not

@@ -37,7 +37,7 @@ func (c Classes) Select(sizeBytes int) *Pool {
 //
 // A task that holds memory of a pool waits only for pools in later rows, or with a timeout:
 //
-//	Streams, Excess, narrowDownloads, Slow
+//	Streams, narrowDownloads, Slow
 //	completion
 //	Gateway, Requests, Responses, Peers
 type Controller struct {
@@ -48,10 +48,8 @@ type Controller struct {
 	Gateway Classes
 	// Streams is for the buffers of large HTTP transfers, which are held at the caller's speed.
 	Streams *Pool
-	// Excess bounds the part of Streams that ReserveExcess takes, and is acquired before that part.
-	// It has no memory of its own, so Status omits it.
-	Excess *Pool
-	// narrowDownloads is like Excess, for the downloads that start beyond downloadCeiling.
+	// narrowDownloads bounds the part of Streams for the downloads that start beyond downloadCeiling, and is
+	// acquired before that part. It has no memory of its own, so Status omits it.
 	narrowDownloads *Pool
 	// Slow is for the memory that is held until a client sends or reads.
 	Slow *Pool
@@ -96,7 +94,6 @@ func newController(runtime platform.Runtime, limits resources.Limits, limitDivis
 	c.Peers = addClasses("peers", limits.ScaleServerBytes(8<<20, minSmallPoolBytes), limits.ScaleServerBytes(56<<20, minLargePoolBytes))
 	c.Gateway = addClasses("http", scale(32<<20, minSmallPoolBytes), scale(48<<20, minLargePoolBytes))
 	c.Streams = addPool("http_streams", scale(288<<20, 2*minLargePoolBytes), time.Second, 4*time.Second)
-	c.Excess = NewPool(runtime, PoolConfig{"http_streams_excess", scale(160<<20, minLargePoolBytes), time.Second, 4 * time.Second})
 	c.narrowDownloads = NewPool(runtime, PoolConfig{"http_downloads", c.Streams.ComputeCeiling(narrowDownloadFraction), time.Second, 4 * time.Second})
 	c.Slow = addPool("slow_transfers", scale(128<<20, minSmallPoolBytes), time.Second, 4*time.Second)
 	c.completion = addPool("slow_completions", scale(64<<20, minLargePoolBytes), time.Second, platform.NoTimeout)

@@ -14,7 +14,7 @@ func TestPoolsFollowTheMemoryLimit(t *testing.T) {
 		if actualMiB := c.SumStatus().LimitBytes >> 20; actualMiB != expectedMiB {
 			t.Errorf("memory_bytes=%d: the pools total %d MiB, expected %d", memoryBytes, actualMiB, expectedMiB)
 		}
-		for _, pool := range []*Pool{c.Requests.Large, c.Responses.Large, c.Peers.Large, c.Gateway.Large, c.Streams, c.Excess, c.completion} {
+		for _, pool := range []*Pool{c.Requests.Large, c.Responses.Large, c.Peers.Large, c.Gateway.Large, c.Streams, c.completion} {
 			if _, err := pool.Acquire(Caller{ID: 1}, largestRequestBytes, nil); err != nil {
 				t.Errorf("memory_bytes=%d: %v", memoryBytes, err)
 			}

@@ -17,3 +17,6 @@ func (q *Queue) Read(data []byte) {
 	q.readAt(data, q.readOffset)
 	q.readOffset += int64(len(data))
 }
+
+// Rewind makes Read start again at the first byte.
+func (q *Queue) Rewind() { q.readOffset = 0 }

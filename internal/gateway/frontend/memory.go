@@ -30,9 +30,6 @@ type MemoryLease struct {
 
 	request, blob admission.Reservation
 	stream        admission.Stream
-	// excess holds excessBytes of both Controller.Excess and Controller.Streams.
-	excess      []admission.Reservation
-	excessBytes int
 }
 
 // Admit charges an authorized request to its caller, or returns Overloaded. A read or listing first waits for its turn.
@@ -118,19 +115,9 @@ func (l *MemoryLease) AcquireFullWindow(sizeBytes int) (windowBytes int, err err
 }
 
 // reserveExcess implements admission.ReserveExcess, or returns Overloaded.
-func (l *MemoryLease) reserveExcess(totalBytes int) error {
-	if totalBytes <= l.excessBytes {
-		return nil
-	}
-	for _, pool := range []*admission.Pool{l.Controller.Excess, l.Controller.Streams} {
-		reservation, err := pool.Acquire(l.Caller, totalBytes-l.excessBytes, nil)
-		if err != nil {
-			return convertOverloadError(err)
-		}
-		l.excess = append(l.excess, reservation)
-	}
-	l.excessBytes = totalBytes
-	return nil
+func (l *MemoryLease) reserveExcess(sizeBytes int) (admission.Reservation, error) {
+	reservation, err := l.Controller.Gateway.Large.Acquire(l.Caller, sizeBytes, nil)
+	return reservation, convertOverloadError(err)
 }
 
 // ReceiveBlob reads body until its end, or until it has limitBytes.
@@ -200,7 +187,4 @@ func (l *MemoryLease) Release() {
 	l.request.Release()
 	l.blob.Release()
 	l.stream.Release()
-	for index := range l.excess {
-		l.excess[index].Release()
-	}
 }
