@@ -105,6 +105,27 @@ func TestSiteIsRestoredFromAMapWithoutAMirror(t *testing.T) {
 	})
 }
 
+func TestRepeatedSiteRestoreSucceedsOnlyWithTheSameSelection(t *testing.T) {
+	t.Parallel()
+	runMirrorScript(t, func(s *mirrorScript) {
+		earlier := map[uint32]cluster.EpochID{0: s.readLatestProjection().ID()}
+		s.mirrorEverything()
+		s.enableGeneration(2, loadAgentKeys())
+		s.restartAll()
+		s.appendBlob("blob")
+		s.mirrorEverything()
+		last := map[uint32]cluster.EpochID{0: s.readLatestProjection().ID()}
+		s.restoreSite(true)
+		repeat := func(generation uint32, lastEpochs map[uint32]cluster.EpochID) error {
+			_, err := admin.RestoreSite(t.Context(), s.newRestore(), admin.Site{ClusterID: clusterID, Generation: generation, LastEpochs: lastEpochs})
+			return err
+		}
+		s.requireNoError(repeat(2, last))
+		s.expectRefusal(repeat(1, nil), "another --generation")
+		s.expectRefusal(repeat(0, earlier), "--last-epoch")
+	})
+}
+
 func TestR36RestoreAdvisesTheGenerationThatTheClusterUsedLast(t *testing.T) {
 	t.Parallel()
 	for _, isAbandoned := range []bool{false, true} {

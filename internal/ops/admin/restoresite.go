@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/mirror/recovery"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/registry"
 )
@@ -35,8 +37,12 @@ func RestoreSite(ctx context.Context, r Restore, target Site) (*Plan, error) {
 	}
 	// A dry run needs no registry, so that it can precede the new hardware.
 	if !r.IsDryRun {
-		if current, err := r.ReadMap(); err != nil || current != nil {
-			return describeUsedRegistry(current, err)
+		current, err := r.ReadMap()
+		if err != nil {
+			return nil, err
+		}
+		if current != nil {
+			return r.describeUsedRegistry(ctx, current, target)
 		}
 	}
 	inspector, site, err := r.selectSource(ctx, target)
@@ -68,12 +74,27 @@ func RestoreSite(ctx context.Context, r Restore, target Site) (*Plan, error) {
 	return plan, fillRegistry(ctx, Rebuild{Registry: r.Registry, Timeout: r.Timeout}, site)
 }
 
-func describeUsedRegistry(current *cluster.Map, err error) (*Plan, error) {
-	if err != nil {
-		return nil, err
-	}
+// describeUsedRegistry succeeds if current is the result of a restore that agrees with target.
+func (r *Restore) describeUsedRegistry(ctx context.Context, current *cluster.Map, target Site) (*Plan, error) {
 	if gap := current.Chains[0].Gap; gap == nil || !gap.HasUnknownEpochs {
 		return nil, refusef("the registry holds cluster map version %d, expected an empty one: use --chain for a cluster that still has its registry", current.Version)
+	}
+	isOtherRestore := false
+	if target.Generation > 0 && current.Mirror != nil {
+		restored, err := repository.Open(ctx, r.Store, r.Keys, layout.Root{ClusterID: current.ClusterID, Generation: current.Mirror.Generation})
+		if err != nil {
+			return nil, err
+		}
+		isOtherRestore = restored.FindParent() != target.Generation
+	}
+	for _, chain := range current.Chains {
+		if last, isSelected := target.LastEpochs[chain.ID]; isSelected {
+			isLater := func(log cluster.GapLog) bool { return log.Epoch > last.Number }
+			isOtherRestore = isOtherRestore || chain.Gap.FindLog(last.Number) == nil || slices.ContainsFunc(chain.Gap.Logs, isLater)
+		}
+	}
+	if isOtherRestore {
+		return nil, refusef("the registry holds a restore with another --generation or --last-epoch: to replace that, erase the registry and the new servers")
 	}
 	return &Plan{Effects: []string{fmt.Sprintf("the registry holds the restored cluster map version %d; another restore needs an empty one", current.Version)}}, nil
 }
