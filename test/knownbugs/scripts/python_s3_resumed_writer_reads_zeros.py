@@ -4,94 +4,8 @@
 --control mirrors the whole array before the restore, so that nothing is lost.
 Exits with 1 while the bug exists, 0 without it, and 2 if the setup failed.
 """
-import os, shutil, subprocess, sys, time, traceback
-
-sys.path.insert(0, os.environ["CHAINSTORE_SOURCE"] + "/test/knownbugs/lib")
-sys.dont_write_bytecode = True
-os.environ["FSSPEC_S3"] = '{"use_listings_cache": false}'
-import harness, zarr  # noqa: E402
-
-IS_CONTROL = "--control" in sys.argv
-STORE_FLAGS = "--store", "store", "--key-file", "mirror.key"
-URL = "s3://lab1/images.zarr"
-S3_URL = "https://localhost:7190"
-
-
-class S3Deployment(harness.Deployment):
-    def run_json(self, *arguments, **options):
-        if arguments[0] == "init":
-            with open(self.root + "/cluster.toml", "a") as file:
-                file.write("s3-port = 7190\n")
-        return super().run_json(*arguments, **options)
-
-
-def run_checked(cluster, *arguments):
-    result = cluster.run_command(*arguments)
-    assert result.returncode == 0, (arguments, harness.describe_result(result))
-
-
-def start_agent(cluster):
-    agent = subprocess.Popen([harness.BINARY, "mirror", "run", *STORE_FLAGS, "--token-file", "mirror.token"],
-                             env=cluster.environment, cwd=cluster.root, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    cluster.restarted.append(agent)
-    return agent
-
-
-def restore_chain(cluster):
-    """Follow docs/mirror-restore.md for a chain whose servers have all lost their disks."""
-    servers = [server["name"] for server in cluster.run_json("admin", "map")["chains"][0]["servers"]]
-    cluster.kill_nodes(*servers)
-    for name in servers:
-        for disk in "data", "archive":
-            shutil.rmtree(f"{cluster.root}/{disk}/{name}")
-        run_checked(cluster, *cluster.nodes[name]["command"][1:], "--format-only", "--format-empty")
-    cluster.start_nodes(*servers)
-    start_agent(cluster)
-    time.sleep(6)
-    run_checked(cluster, "mirror", "restore", "--chain", 0, *STORE_FLAGS, "--powered-off")
-    harness.wait_until(lambda: cluster.run_command("admin", "declare-lost", "range", 0, "--waive-proof").returncode == 0, 100)
-    harness.wait_until(lambda: cluster.run_command("ls", "lab1/").returncode == 0)
-
-
-def export_credentials(cluster, role):
-    cluster.create_token(role + ".token", "--role", role)
-    run_checked(cluster, "admin", "token", "export-s3", role + ".token", role + ".credentials")
-    return f"{cluster.root}/{role}.credentials"
-
-
-def enable_mirror(cluster):
-    os.mkdir(cluster.root + "/store")
-    for name in "mirror.key", "escrow.key":
-        run_checked(cluster, "mirror", "create-key", name)
-    cluster.create_token("mirror.token", "--role", "mirror")
-    run_checked(cluster, "mirror", "enable", *STORE_FLAGS, "--escrow-key-file", "escrow.key")
-    with open(cluster.root + "/first", "w") as file:
-        file.write("creates the bucket")
-    run_checked(cluster, "put", "first", "lab1/first")
-
-
-def update_mirror(cluster):
-    agent = start_agent(cluster)
-    run_checked(cluster, "mirror", "wait")
-    agent.kill()
-    agent.wait()
-
-
-def lose_recent_objects(cluster):
-    """Lose what was stored after the last update_mirror."""
-    if IS_CONTROL:
-        update_mirror(cluster)
-    restore_chain(cluster)
-
-
-def is_read_wrong(label, array):
-    try:
-        actual = array[:].tolist()
-    except OSError as error:
-        print(f"{label}: raised {error!r}")
-        return False
-    print(f"{label}: expected {[9] * 8} or an error, got {actual}")
-    return actual != [9] * 8
+import zarr
+from zarr_harness import URL, is_read_wrong, lose_recent_objects, run_main, update_mirror
 
 
 def run_test(cluster):
@@ -102,17 +16,5 @@ def run_test(cluster):
     return is_read_wrong("zarr", zarr.open_array(URL, mode="r"))
 
 
-def main():
-    with S3Deployment(7100, has_archive=True) as cluster:
-        os.environ.update(AWS_ENDPOINT_URL=S3_URL, AWS_SHARED_CREDENTIALS_FILE=export_credentials(cluster, "read-append"),
-                          AWS_DEFAULT_REGION="us-east-1", AWS_CA_BUNDLE=cluster.environment["CHAINSTORE_CA_FILE"])
-        enable_mirror(cluster)
-        return run_test(cluster)
-
-
 if __name__ == "__main__":
-    try:
-        sys.exit(int(main()))
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
+    run_main(run_test)
