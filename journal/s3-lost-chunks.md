@@ -47,10 +47,21 @@ a new group exempted the lost arrays below it, and mode `w` could not create `ne
 
 A listing for s3fs begins its response after 2 s, before the loss may be known. Aborting it would fail every slow listing, so it gets an XML comment instead of the header.
 
+## A third attempt
+
+| Option | Result |
+| --- | --- |
+| **Keep the 404 for a plain number only if the token can append** | Chosen, since only such a caller can create a node. With a `read` token, an open array of format 2 whose metadata was all lost read 8 zeros before, and now raises. Its `exists` of an absent number raises too |
+| Refuse the GET of an array's metadata unless it is exempt, since a mount and a cached listing still send that | Built and run. zarr then failed through rclone's mount, and at a new open through s3fs. But an open array still read zeros, `aws s3 sync` exited with 1, and mode `r+` could not open the array to store its chunks again. Undone |
+| The same, only for an array that lacks chunks | Those are the same failures for each sparse or damaged array, and each open would list all of its chunks. Consolidated metadata also bypasses it. Not built |
+| Exempt no array for a `read` token, against a wholly lost array that is created again | That array equals a new, sparse one in every stored byte, so analysts could read no sparse array for the rest of the cluster's life. Not built |
+
+In each case that is left, the server gets the same requests as from a use that must work, or none at all.
+
 ## Cost and limits
 
 - A sparse array cannot be read through S3 if it is older than the last declared loss, or if S3 did not store its metadata before its chunks, as `rclone copy` may not. Nor can a part of its absent chunk be written. `chainstore://` reads it with `allow_incomplete=True`.
 - A flagged 404 for a numbered key costs up to three lookups and a read per directory above it, and a sample of maps. Storing metadata costs a listing, which needs every chain. Neither was timed. Clusters without a declared loss pay nothing.
-- zarr still reads fill values in four cases, each shown on a restored cluster: through a mount; through s3fs with its listing cache; in an open array of format 2 with plain numbers as keys, whose metadata is all lost;
+- zarr still reads fill values in four cases, each shown on a restored cluster: through a mount; through s3fs with its listing cache; in an open array of format 2 with plain numbers as keys, whose metadata is all lost, with a token that can append;
   and after a writer has created a wholly lost array again. The first version covered the third case below `.zarr/`.
 - Servers of v0.6 answer 404 until they are upgraded.

@@ -42,6 +42,18 @@ Only part 1 names the predecessor, and states the receipts of its last window. T
 | A sum of the runs and parts before it in the writer's ID | Built at 0397a909, and undone. It returned the stranded frames, but [a copy of a spool made followers omit frames silently](bugs/spool-link-of-clone-omits-frames.md). It also left an ID only 32 random bits of 72 |
 | **The orphan waits for the proofs of earlier gaps, and passes none without a stated receipt** | Chosen. The stranded frames stay, and are named. A refusal is better than a false omission |
 
+**No design returns all stranded frames safely.** Take a stored part after a gap, and no stored statement of that gap's receipt. Either a restore has lost the missing part, or it is in flight or in a spool, and will be acknowledged.
+The cluster has the same bytes in both cases, so a reader withholds in both, or omits an acknowledged frame in the second. A statement follows the receipts, and so the stored part: a restore's recovery point can always lie between the two.
+Three exact statements would only narrow the case, and were not built:
+
+| Statement | Why not |
+| --- | --- |
+| A copy of the last part with the final count, at the end of a run | The chain that has the original answers with that, and stores nothing. A killed writer sends none |
+| A part of its own that names the last one, on each chain that the run has used | It needs routing to a given chain. A reader of v0.6 keeps it for ever as an incomplete frame, with a hole in its position |
+| The last runs of the spool, in a blob under another prefix, at each start | It helps only after that spool's next start, and no writer without a spool. It needs a second prefix for each stream |
+
+The withheld frames are named, `cat` exits with 14, and their receipts still read them.
+
 Orphans start one at a time, the earliest first, and only when no other writer has a frame. Limits:
 
 - The order between an orphan and its predecessor rests on the heads' clocks, if both have gaps. A backlog's runs are only a round trip apart, so a writer that has started earlier gets 1 s of tolerance. Two runs can still be reversed by a larger offset, or by one above the time between their first stored parts.

@@ -22,3 +22,4 @@
 **What is left:** A copy that appears only after the position's last blob, when that is more than 256 blobs after the returned copy, and the returned copy is lost before the reader gets another blob.
 That needs a reader that stops during the stall. No position of bounded size is exact there: a copy may appear after any number of blobs, and only the lost record and the position could have its ID.
 `TestResumedCatRepeatsNoBlobWhoseCopyAppearsLongAfterIt` shows it. Copies that a position of v0.6 has passed are added with its next blob.
+A position now counts the parts of its [forgotten writers](../forgetting-writers.md), and is refused if one is lost. The same count for blobs is the refusal of the table: it would stop every reader of a restored prefix, for a copy that nearly none has.

@@ -229,8 +229,15 @@ func publishFile(directory Directory, name string, content []byte) (File, error)
 // Trim deletes the segments that have only frames below acknowledgedCount. Unless includesNewest, the
 // newest stays until it is full. If isFinal, the pieces of a frame that is not whole are deleted too.
 func (s *Spool) Trim(acknowledgedCount uint64, includesNewest, isFinal bool) error {
-	if err := s.deleteSegments(acknowledgedCount); err != nil || len(s.segments) == 0 || acknowledgedCount < s.end.NextFrame {
+	if err := s.deleteSegments(acknowledgedCount); err != nil || len(s.segments) == 0 {
 		return err
+	}
+	if acknowledgedCount < s.end.NextFrame {
+		// The next writer then stores no second copies of the acknowledged frames that remain.
+		if isFinal && acknowledgedCount > s.marks.firstFrame {
+			return s.saveMarks(marks{s.marks.end, acknowledgedCount})
+		}
+		return nil
 	}
 	if includesNewest && !isFinal && s.hasOpenFrame() && s.segments[0].start.NextFrame < s.end.NextFrame {
 		// Unlike another full disk, that of a copy-on-write filesystem must not be retried after half of the move.

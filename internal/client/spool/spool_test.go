@@ -224,6 +224,17 @@ func writeLargeFrames(t *testing.T) (*memoryfilesystem.FileSystem, *spool.Spool)
 	return disk, s
 }
 
+func TestFinalTrimLeavesNoAcknowledgedFrameToResend(t *testing.T) {
+	disk := copyFixtures(t, fixtures)
+	s, err := openSpool(disk, 2)
+	requireSuccess(t, err, s.Trim(1, true, true), s.Close())
+	s, err = openSpool(disk, 3)
+	requireSuccess(t, err)
+	if parts, damage, err := readParts(s); err != nil || damage != nil || !reflect.DeepEqual(parts, fixtureParts[2:]) {
+		t.Errorf("parts = %+v, %v, %v; expected only the last", parts, damage, err)
+	}
+}
+
 func TestCopyWithEarlierMarksStartsWithItsFirstSegment(t *testing.T) {
 	disk, s := writeLargeFrames(t)
 	marks := disk.Content("/spool/marks")

@@ -15,7 +15,7 @@ import (
 const (
 	// MinSpoolBytes is the smallest SpoolConfig.LimitBytes.
 	MinSpoolBytes = 64 << 10
-	// A restart resends up to one segment of acknowledged frames, which also exceed the limit.
+	// A restart after a crash resends up to one segment of acknowledged frames, which also exceed the limit.
 	maxSegmentBytes = 64 << 20
 	minSegmentCount = 16
 )

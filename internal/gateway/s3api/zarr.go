@@ -18,6 +18,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -106,8 +107,7 @@ func (h *handler) checkAbsentChunk(x *exchange) error {
 		}
 	}
 	if isHead {
-		// zarr sends the same request before it creates a node with mode "w".
-		if node == nodeWithoutArrays && !evidentChunkPattern.MatchString(x.Name) {
+		if node == nodeWithoutArrays && mayCreateNode(x.Principal, x.Name) {
 			return nil
 		}
 		if page, _, err := h.listPage(x.Context, keyQuery{prefix: x.Name + "/", limit: 1}); err != nil || len(page) > 0 {
@@ -116,6 +116,11 @@ func (h *handler) checkAbsentChunk(x *exchange) error {
 	}
 	return protocol.Errorf(unidentifiedLoss, "key %q is absent, but objects were lost together with their names, and zarr would read a lost chunk as fill values; "+
 		"store the chunk again, or read what is left through chainstore:// with allow_incomplete=True", x.key)
+}
+
+// mayCreateNode reports whether a HEAD of name may be the one that zarr sends before it creates a node with mode "w".
+func mayCreateNode(principal access.Principal, name string) bool {
+	return !evidentChunkPattern.MatchString(name) && principal.Authorize(access.Write, nil) == nil
 }
 
 // findArrayMetadata returns the type and the recorded digest of the nearest metadata above name that describes an array.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
 // checkNodeTypes checks that only the members node_type and consolidated_metadata decide, whatever text the attributes have.
@@ -46,4 +48,16 @@ func FuzzParseNodeType(f *testing.F) {
 		parseNodeType([]byte(text))
 		checkNodeTypes(t, text)
 	})
+}
+
+func TestOnlyAWriterMayTakeANumberForANewNode(t *testing.T) {
+	for _, testCase := range []struct {
+		role     access.Role
+		name     string
+		expected bool
+	}{{access.RoleAppend, "lab/a/0", true}, {access.RoleAppend, "lab/a/0.0", false}, {access.RoleRead, "lab/a/0", false}} {
+		if actual := mayCreateNode(access.Principal{Role: testCase.role}, testCase.name); actual != testCase.expected {
+			t.Errorf("%+v: mayCreateNode = %t", testCase, actual)
+		}
+	}
 }
