@@ -120,9 +120,16 @@ func (o *operation) requestCopies(chainIDs []uint32) (requests []copiesRequest, 
 	return requests, failures
 }
 
-// ListUnreadableBytes returns, by chain ID, an upper bound of the bytes that all of a chain's servers are known to lack,
-// and whose loss is not declared. It omits the chains that have none or do not answer. Any token will do.
-func (c *Client) ListUnreadableBytes(ctx context.Context) map[uint32]uint64 {
+// UnreadableBytes describes the bytes that all of a chain's servers are known to lack, and whose loss is not declared.
+type UnreadableBytes struct {
+	// Count is an upper bound.
+	Count uint64
+	// Digest changes with their ranges. It is empty if the chain cannot tell those.
+	Digest string
+}
+
+// ListUnreadableBytes returns them by chain ID. It omits the chains that have none or do not answer. Any token will do.
+func (c *Client) ListUnreadableBytes(ctx context.Context) map[uint32]UnreadableBytes {
 	o := c.startOperation(ctx)
 	m, err := o.waitForMap(0)
 	if err != nil {
@@ -132,11 +139,11 @@ func (c *Client) ListUnreadableBytes(ctx context.Context) map[uint32]uint64 {
 	for index := range m.Chains {
 		chainIDs[index] = m.Chains[index].ID
 	}
-	unreadable := map[uint32]uint64{}
+	unreadable := map[uint32]UnreadableBytes{}
 	requests, failures := o.requestCopies(chainIDs)
 	for index, request := range requests {
 		if failures[index] == nil && request.response.UnreadableBytes > 0 {
-			unreadable[chainIDs[index]] = request.response.UnreadableBytes
+			unreadable[chainIDs[index]] = UnreadableBytes{request.response.UnreadableBytes, request.response.UnreadableDigest}
 		}
 	}
 	return unreadable

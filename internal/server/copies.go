@@ -39,6 +39,9 @@ func (s *Server) countCopies(requested cluster.EpochID) (protocol.CopiesResponse
 	for _, report := range reports {
 		response.UnreadableBytes = min(response.UnreadableBytes, *cmp.Or(report.MissingBytes, new(uint64)))
 	}
+	if response.UnreadableBytes > 0 {
+		response.UnreadableDigest = s.computeDeficitDigest(view, response.UnreadableBytes)
+	}
 	return response, nil
 }
 

@@ -110,6 +110,33 @@ func TestSyncRestoresARecordedRunThatNoServerCanRead(t *testing.T) {
 	checkEqual(t, "the file is readable", s.run("get", "lab/run/reads", "-") == content, true)
 }
 
+func TestSyncComparesARunOnlyOnceForTheSameForeignDamage(t *testing.T) {
+	t.Parallel()
+	s := &mirrorShell{shell: newShell(t, startCluster(t, 1))}
+	foreign, content := generateContent(1, 200_000), generateContent(2, 200_000)
+	s.writeFiles(map[string]string{"root/run/reads": content, "root/run/done": ""})
+	s.newCommand("append", "other").withInput(foreign).requireSuccess()
+	runPass := func() string { return s.newRunsSync("lab").requireSuccess() }
+	runPass()
+	var known client.UnreadableBytes
+	addDamage := func(content string) {
+		s.damageEverywhere(content)
+		s.newCommand("verify").waitForExit()
+		earlierCount := known.Count
+		testutil.WaitUntilTrue(t, "the chain identifies more unreadable bytes", func() bool {
+			known = s.connect().ListUnreadableBytes(t.Context())[0]
+			return known.Count > earlierCount && known.Digest != ""
+		})
+	}
+	addDamage(foreign)
+	// A pass whose request for the damage times out skips the run, or compares it once more.
+	testutil.WaitUntilTrue(t, "a pass compares the run", func() bool { return strings.Contains(runPass(), "stored: run") })
+	testutil.WaitUntilTrue(t, "a pass skips the run", func() bool { return !strings.Contains(runPass(), "stored: run") })
+	addDamage(content)
+	testutil.WaitUntilTrue(t, "a pass compares the run", func() bool { return strings.Contains(runPass(), "stored: run") })
+	checkEqual(t, "the file is readable", s.run("get", "lab/run/reads", "-") == content, true)
+}
+
 func TestNameCheckStaysInTheScope(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, clustertest.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))

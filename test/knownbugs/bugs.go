@@ -72,7 +72,6 @@ var openBugs = []bug{
 	{id: "rebuild-1", script: "operator_rebuild_lost_refused_after_restart", isSlow: true},
 	{id: "fill-1", script: "core_hung_read_blocks_repeated_append", isSlow: true, needs: "modules fuse"},
 	{id: "unstarted-1", script: "ledger2_unstarted_chain_blocks_reads_without_registry", isSlow: true},
-	{id: "sync-1", script: "fixclients_sync_rereads_runs_for_foreign_damage", isSlow: true},
 	{id: "found-30", unreproduced: "the simulation accepts it, because the marks cannot prove more"},
 	{id: "upload-7", script: "plain_use_succeeds_falsely", argument: "container", isDeterministic: true, needs: "overlay"},
 	{id: "found-12", script: "plain_use_succeeds_falsely", argument: "merge", isDeterministic: true},

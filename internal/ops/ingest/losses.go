@@ -23,6 +23,9 @@ const (
 	damageTimeout         = 2 * time.Second
 )
 
+// exactDamagePrefix starts a result of fetchDamageDigest that identifies the ranges, and not only their size.
+const exactDamagePrefix = "\ndamaged ranges "
+
 var errLossDeclared = errors.New("the cluster was restored or has declared a loss, so each file will be compared again")
 
 // fetchLossDigest returns a value that changes with each restore, lost range and waiver of the cluster. Without any it is empty.
@@ -54,10 +57,16 @@ func fetchLossDigest(ctx context.Context, store *client.Client) (string, error) 
 func fetchDamageDigest(ctx context.Context, store *client.Client) (digest string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, damageTimeout)
 	defer cancel()
-	if unreadable := store.ListUnreadableBytes(ctx); len(unreadable) > 0 {
-		digest = fmt.Sprint(unreadable)
+	unreadable := store.ListUnreadableBytes(ctx)
+	if len(unreadable) == 0 {
+		return "", nil
 	}
-	return digest, nil
+	for _, chain := range unreadable {
+		if chain.Digest == "" {
+			return fmt.Sprint(unreadable), nil
+		}
+	}
+	return exactDamagePrefix + fmt.Sprint(unreadable), nil
 }
 
 // applyLosses discards what s knows to be stored, if the cluster's losses have changed. No upload may be running.

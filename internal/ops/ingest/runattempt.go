@@ -153,7 +153,7 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 	}
 	result := RunResult{Path: run.path, Name: config.Name}
 	if err = cmp.Or(err, lossErr); err == nil {
-		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, markerPath, files, losses, damage != "")
+		result.Status, result.Summary, err = syncUnlessRecorded(ctx, config, markerPath, files, losses, damage)
 	}
 	run.losses = losses + damage
 	run.files, run.scan, run.isStored, run.isShrinking = fingerprint{}, scan, err == nil, false
@@ -179,8 +179,8 @@ func (s *runScheduler) storeRun(ctx context.Context, attempt *runAttempt) {
 }
 
 // syncUnlessRecorded is Sync, unless the state directory has files as the digest of the stored run, and losses as that of the cluster.
-// No record counts while the cluster hasDamage. The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
-func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath string, files fingerprint, losses string, hasDamage bool) (Status, Summary, error) {
+// While the cluster has damage, only a record with the same ranges counts. The record follows the marker's receipt, so a lost or damaged one costs only a comparison of the run.
+func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath string, files fingerprint, losses, damage string) (Status, Summary, error) {
 	if config.IsDryRun {
 		summary, err := Sync(ctx, config)
 		return StatusPlanned, summary, err
@@ -189,7 +189,9 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath strin
 	if err != nil {
 		return StatusFailed, Summary{}, err
 	}
-	if recorded, err := os.ReadFile(recordPath); err == nil && !hasDamage && string(recorded) == string(files[:])+losses {
+	recorded, _ := os.ReadFile(recordPath) // An unreadable record matches nothing.
+	recordedRun, recordedDamage, _ := strings.Cut(string(recorded), exactDamagePrefix)
+	if recordedRun == string(files[:])+losses && (damage == "" || damage == exactDamagePrefix+recordedDamage) {
 		// The lookup covers a loss that is not declared yet. Sync repairs or reports any other failure of it.
 		_, err := config.Copier.Client.StatObject(ctx, config.Name+"/"+markerPath)
 		if err == nil {
@@ -206,7 +208,14 @@ func syncUnlessRecorded(ctx context.Context, config SyncConfig, markerPath strin
 	if err != nil {
 		return StatusFailed, summary, err
 	}
-	if err := transfer.CreateStateFile(recordPath, strings.NewReader(string(summary.storedFiles[:])+losses)); err != nil {
+	newRecord := string(summary.storedFiles[:]) + losses
+	// Damage that has outlasted the comparison is not this run's, which Sync would have repaired.
+	if strings.HasPrefix(damage, exactDamagePrefix) {
+		if current, _ := fetchDamageDigest(ctx, config.Copier.Client); current == damage { // It does not fail.
+			newRecord += damage
+		}
+	}
+	if err := transfer.CreateStateFile(recordPath, strings.NewReader(newRecord)); err != nil {
 		config.OnNotice(fmt.Sprintf("cannot record that it is stored, so the next start will compare it again: %v", err))
 	}
 	return StatusStored, summary, nil

@@ -68,6 +68,8 @@ type CopiesResponse struct {
 	CopyCount int `json:"copy_count"`
 	// UnreadableBytes is the least that a server lacks, if each that answers is known to lack bytes. It bounds what none of them has.
 	UnreadableBytes uint64 `json:"unreadable_bytes,omitempty"`
+	// UnreadableDigest identifies ranges that cover those bytes. It is empty while the answering server lacks more than another.
+	UnreadableDigest string `json:"unreadable_digest,omitempty"`
 	// MapVersion is that of the server's cluster map.
 	MapVersion uint64 `json:"map_version"`
 }
