@@ -4,6 +4,7 @@
 package quota
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,7 @@ type Config struct {
 	Runtime *platform.TaskGroup
 	// ClusterMap returns nil until the server has a map.
 	ClusterMap func() *cluster.Map
-	// FindRole returns the server's chain, and whether it serves as its head.
+	// FindRole returns the server's chain or cluster.MaxChainCount, and whether it serves as its head.
 	FindRole func() (chain uint32, isHead bool)
 	// CountUsage returns this chain's committed bytes for each of names. It blocks.
 	CountUsage func(names []string) []protocol.QuotaUsage
@@ -106,7 +107,7 @@ func (e *Enforcer) installQuotas(quotas []cluster.Quota, elapsed time.Duration) 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for index, quota := range quotas {
-		key := usage.SelectKey(quota.Name, false)
+		key := selectQuotaKey(quota.Name)
 		a := e.accountsByKey[key]
 		if a == nil {
 			a = newAccount(quota.Name)
@@ -118,6 +119,12 @@ func (e *Enforcer) installQuotas(quotas []cluster.Quota, elapsed time.Duration) 
 	e.accounts, e.accountsByKey = accounts, accountsByKey
 	e.hasQuotas.Store(len(quotas) > 0)
 	return accounts
+}
+
+// selectQuotaKey differs from usage.SelectKey for a prefix of an object's blobs, whose quota must not replace that of its lab.
+func selectQuotaKey(name string) usage.Key {
+	topLevel, instrument, _ := strings.Cut(name, "/")
+	return usage.Key{TopLevel: topLevel, Instrument: instrument}
 }
 
 // Report returns this chain's part of every quota. It does not block.

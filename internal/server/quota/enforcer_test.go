@@ -17,8 +17,8 @@ import (
 // testChain is a chain with one server, which commits every admitted write at once.
 type testChain struct {
 	*Enforcer
-	storedBytes               atomic.Uint64
-	isDown, isCountIncomplete atomic.Bool
+	storedBytes                          atomic.Uint64
+	isDown, isCountIncomplete, isStandby atomic.Bool
 }
 
 func (c *testChain) write(prefix string, sizeBytes uint64) *protocol.Error {
@@ -58,7 +58,7 @@ func startChains(t *testing.T, chainCount int, quotas ...cluster.Quota) []*testC
 	for id := range uint32(chainCount) {
 		chain := &testChain{}
 		chain.Enforcer = &Enforcer{Config: Config{
-			Runtime: tasks, ClusterMap: func() *cluster.Map { return m }, FindRole: func() (uint32, bool) { return id, true },
+			Runtime: tasks, ClusterMap: func() *cluster.Map { return m }, FindRole: func() (uint32, bool) { return id, !chain.isStandby.Load() },
 			CountUsage: chain.countUsage, FetchReport: fetchReport,
 		}}
 		m.AddChain([]cluster.Server{{Name: fmt.Sprint(id)}})
@@ -127,6 +127,29 @@ func TestUnknownUsageKeepsItsLastValue(t *testing.T) {
 		time.Sleep(time.Minute)
 		if chains[0].write("lab", 1) == nil {
 			t.Error("a write past the quota was admitted while no count was exact")
+		}
+	})
+}
+
+func TestNewHeadKnowsTheUsageOfTheOtherChains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chains := startChains(t, 2, cluster.Quota{Name: "lab", Bytes: 100})
+		chains[0].isStandby.Store(true)
+		chains[1].storedBytes.Store(100)
+		time.Sleep(10 * time.Second)
+		chains[1].isDown.Store(true)
+		chains[0].isStandby.Store(false)
+		if chains[0].write("lab", 1) == nil {
+			t.Error("a new head admitted a write past the quota")
+		}
+	})
+}
+
+func TestQuotaOfABlobPrefixLeavesThatOfItsLab(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := startChains(t, 1, cluster.Quota{Name: "lab", Bytes: 1}, cluster.Quota{Name: manifest.FormatBlobPrefix("lab"), Bytes: 100})[0]
+		if first, second := chain.write("lab/camera", 1), chain.write("lab/camera", 1); first != nil || second == nil {
+			t.Errorf("writes = %v and %v, expected a refusal of the second", first, second)
 		}
 	})
 }

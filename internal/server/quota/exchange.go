@@ -5,7 +5,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/usage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -14,15 +13,19 @@ const (
 	minRoundInterval = 500 * time.Millisecond
 	intervalPerChain = 50 * time.Millisecond
 	fetchConcurrency = 16
+	// Another member starts a round at only each standbyIntervalCount-th interval, so that it knows the other chains once it is the head.
+	standbyIntervalCount = 10
 )
 
-// RunExchange fetches the other chains' reports while the server is a head and there are quotas, until Runtime is stopped.
+// RunExchange fetches the other chains' reports while there are quotas, until Runtime is stopped.
 func (e *Enforcer) RunExchange() {
 	// headIndexes holds the index of each chain's last known head among its usable servers.
 	var headIndexes []int
+	var standbyDelay time.Duration
 	for !e.Runtime.IsStopped() {
 		ownChain, isHead := e.FindRole()
-		if !isHead || !e.hasQuotas.Load() {
+		if ownChain == cluster.MaxChainCount || !isHead && standbyDelay > 0 || !e.hasQuotas.Load() {
+			standbyDelay -= minRoundInterval
 			e.Runtime.Sleep(minRoundInterval)
 			continue
 		}
@@ -33,7 +36,9 @@ func (e *Enforcer) RunExchange() {
 				headIndexes[index] = e.pollChain(&chains[index], headIndexes[index])
 			}
 		})
-		e.Runtime.Sleep(max(minRoundInterval, time.Duration(len(chains))*intervalPerChain))
+		interval := max(minRoundInterval, time.Duration(len(chains))*intervalPerChain)
+		standbyDelay = (standbyIntervalCount - 1) * interval
+		e.Runtime.Sleep(interval)
 	}
 }
 
@@ -59,7 +64,7 @@ func (e *Enforcer) recordReport(report protocol.QuotaReport) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, remote := range report.Usages {
-		if a := e.accountsByKey[usage.SelectKey(remote.Name, false)]; a != nil {
+		if a := e.accountsByKey[selectQuotaKey(remote.Name)]; a != nil {
 			a.recordRemote(report.Chain, remote)
 		}
 	}
