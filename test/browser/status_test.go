@@ -89,6 +89,19 @@ func TestPageOfFrozenServerMarksItselfOutOfDate(t *testing.T) {
 	f.waitForText("body", `^chainstore cluster`)
 }
 
+// The page's own refresh would fail only after 45 s.
+func TestUsagePageOfFrozenServerMarksItselfOutOfDate(t *testing.T) {
+	f := startFixture(t, localcluster.Config{Chains: 1})
+	f.appendBlobs("lab\u202e/camera-%d", 1, 1)
+	f.openPage(f.URL + "/usage")
+	f.waitForText("main", `lab\\u202e/camera-0`)
+	testutil.RequireNoError(t, f.Signal(f.ServerName, syscall.SIGSTOP))
+	testutil.WaitUntilTrue(t, "a probe has failed", func() bool { return f.evaluateScript("isServerSilent") == "true" })
+	f.waitForText("body", `^This page is out of date`)
+	testutil.RequireNoError(t, f.Signal(f.ServerName, syscall.SIGCONT))
+	f.waitForText("body", `^chainstore`)
+}
+
 func TestBackButtonShowsNoOutdatedPage(t *testing.T) {
 	f := startFixture(t, localcluster.Config{Chains: 2})
 	f.openPage(f.URL)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 
@@ -43,5 +44,10 @@ func (h *handler) authorizeRequest(x *exchange, permission access.Permission) er
 		x.Principal = principal // The audit log names an expired token.
 		return err
 	}
-	return x.Authorize(principal, permission)
+	err = x.Authorize(principal, permission)
+	// A browser repeats its password until it is challenged, so a token with another role could not be replaced.
+	if _, _, isBasic := x.Request.BasicAuth(); errors.Is(err, protocol.PermissionDenied) && isBasic && x.isNavigation() && x.Request.Method == http.MethodGet {
+		return protocol.Errorf(protocol.Unauthenticated, "%s", protocol.AsError(err).Message)
+	}
+	return err
 }

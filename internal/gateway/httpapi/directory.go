@@ -10,14 +10,20 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const htmlContentType = "text/html; charset=utf-8"
+const (
+	htmlContentType = "text/html; charset=utf-8"
+	// After slowIndexDelay without an entry, a browser gets the start of the index, which says that it is incomplete.
+	slowIndexDelay = 2 * time.Second
+)
 
 type indexedDirectory struct {
 	name string
@@ -91,8 +97,11 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	if err := format.writeStart(body, directory); err != nil {
 		return err
 	}
+	stopTimer := x.flushIfSlow(format, body)
+	defer stopTimer()
 	isEmpty := true
 	for entry, err := range entries {
+		stopTimer()
 		if err != nil || x.Request.Method == http.MethodHead {
 			return err
 		}
@@ -104,6 +113,7 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 			return err
 		}
 	}
+	stopTimer()
 	if isEmpty && x.Name != "" {
 		return protocol.Errorf(protocol.NotFound, "no object's name starts with %q", x.Name)
 	}
@@ -112,6 +122,26 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	}
 	body.WriteString(format.ending) //nolint:errcheck // Flush repeats the error.
 	return body.Flush()
+}
+
+// flushIfSlow sends body to a browser after slowIndexDelay. A later failure is then shown below it.
+// The caller must not use x or body until it has called stop.
+func (x *exchange) flushIfSlow(format indexFormat, body *bufio.Writer) (stop func()) {
+	if !x.isNavigation() || format.contentType != htmlContentType {
+		return func() {}
+	}
+	flushed := make(chan struct{})
+	timer := time.AfterFunc(slowIndexDelay, func() {
+		defer close(flushed)
+		x.AcceptsLateError = true
+		_ = body.Flush() // The next write repeats its error.
+		x.Flush()
+	})
+	return sync.OnceFunc(func() {
+		if !timer.Stop() {
+			<-flushed
+		}
+	})
 }
 
 func computeLinkBase(requestedPath string) string {
@@ -153,7 +183,7 @@ th, td { padding: 0 2rem 0 0; text-align: left; font-variant-numeric: tabular-nu
 tr > :nth-child(2) { text-align: right }
 #incomplete { position: sticky; top: 0; padding: .5rem 1rem; background: #b81f2d; color: #fff }
 </style>
-<p id="incomplete" role="alert">This listing is incomplete. If it has stopped loading, reload it.</p>
+<p id="incomplete" role="alert">This listing is incomplete. A chain that is down can delay it by 30 s. If it has stopped loading, reload it.</p>
 <h1>/%[1]s</h1>
 <table>
 <tr><th>Name<th>Bytes<th>Created (UTC)
@@ -163,8 +193,12 @@ tr > :nth-child(2) { text-align: right }
 // and may stop parsing before the last byte that it received, so the warning precedes all other content.
 const htmlEnding = "</table>\n<style>#incomplete { display: none }</style>\n"
 
+func formatHTMLName(name string) string {
+	return html.EscapeString(statuspage.RevealBidiControls(name))
+}
+
 func writeHTMLStart(w io.Writer, directory indexedDirectory) error {
-	_, err := fmt.Fprintf(w, htmlStart, html.EscapeString(directory.name))
+	_, err := fmt.Fprintf(w, htmlStart, formatHTMLName(directory.name))
 	if err == nil && directory.hasParent {
 		_, err = io.WriteString(w, "<tr><td><a href=\"../\">../</a>\n")
 	}
@@ -184,7 +218,7 @@ func writeHTMLEntry(w io.Writer, directory indexedDirectory, entry client.Object
 	} else if !entry.IsDirectory() {
 		details = fmt.Sprintf("<td>%d<td>%s", entry.Size, entry.Time.UTC().Format(time.DateTime))
 	}
-	_, err := fmt.Fprintf(w, "<tr><td><a href=\"%s\">%s</a>%s\n", link, html.EscapeString(name), details)
+	_, err := fmt.Fprintf(w, "<tr><td><a href=\"%s\">%s</a>%s\n", link, formatHTMLName(name), details)
 	return err
 }
 

@@ -67,11 +67,16 @@ func sendError(shared *frontend.Exchange, err error) {
 	_ = x.sendErrorBody(failure)
 }
 
-// sendErrorBody sends a page to a browser that navigates, and JSON to everything else. Some
-// HTTP libraries accept text/html by default, but only browsers name XHTML too.
-func (x *exchange) sendErrorBody(failure *protocol.Error) error {
+// isNavigation reports whether a browser will show the response. Some HTTP libraries
+// accept text/html by default, but only browsers name XHTML too.
+func (x *exchange) isNavigation() bool {
 	accept := x.Request.Header.Get("Accept")
-	if strings.HasPrefix(accept, "text/html") && strings.Contains(accept, "application/xhtml+xml") {
+	return strings.HasPrefix(accept, "text/html") && strings.Contains(accept, "application/xhtml+xml")
+}
+
+// sendErrorBody sends a page to a browser that navigates, and JSON to everything else.
+func (x *exchange) sendErrorBody(failure *protocol.Error) error {
+	if x.isNavigation() {
 		if page, err := statuspage.RenderError(failure, x.Request.URL.EscapedPath()); err == nil {
 			x.Header.Set("Content-Security-Policy", pagePolicy)
 			return x.SendBody(htmlContentType, page)

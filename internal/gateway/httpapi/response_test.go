@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -165,6 +167,40 @@ func TestDirectoryIndexIsCompleteOrFails(t *testing.T) {
 	}
 }
 
+const browserAccept = "text/html,application/xhtml+xml,*/*;q=0.8"
+
+func TestBrowserSeesThatASlowIndexIsIncompleteAndThenItsFailure(t *testing.T) {
+	isReceived := make(chan struct{})
+	server := startServer(t, newTestHandler(func(x *exchange) error {
+		return x.sendIndex(htmlIndex, func(yield func(client.Object, error) bool) {
+			select {
+			case <-isReceived:
+			case <-time.After(testTimeout):
+			}
+			yield(client.Object{}, protocol.Errorf(protocol.Unavailable, "chain 3 is down"))
+		})
+	}))
+	conn := sendRaw(t, server, "GET /test/d HTTP/1.1\r\nHost: localhost\r\nAccept: "+browserAccept+"\r\n\r\n")
+	received, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	close(isReceived)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := readBody(received)
+	if page := string(actual.body); !strings.Contains(page, "This listing is incomplete") || !strings.Contains(page, "chain 3 is down") || strings.Contains(page, htmlEnding) {
+		t.Errorf("page = %q, expected the warning and then the failure", page)
+	}
+}
+
+func TestBrowserIsAskedForAnotherTokenIfItsRoleIsRefused(t *testing.T) {
+	h := newTestHandler(func(*exchange) error { return nil })
+	h.VerifyToken = func(string) (access.Principal, error) { return access.Principal{Role: access.RoleAppend}, nil }
+	server := startServer(t, h)
+	for accept, expected := range map[string]int{browserAccept: http.StatusUnauthorized, "*/*": http.StatusForbidden} {
+		expectStatus(t, accept, sendRequest(t, server, "GET", "/test/d", nil, "Accept", accept, "Authorization", "Basic OnRva2Vu"), expected)
+	}
+}
+
 func TestDirectoryIndexRefusesHTTP10(t *testing.T) {
 	server := startServer(t, newTestHandler(func(x *exchange) error { return x.sendIndex(htmlIndex, listEntries(1, nil)) }))
 	expectStatus(t, "HTTP/1.0", readResponse(t, sendRaw(t, server, "GET /test/d HTTP/1.0\r\n\r\n")), http.StatusBadRequest)
@@ -172,11 +208,12 @@ func TestDirectoryIndexRefusesHTTP10(t *testing.T) {
 
 func TestIndexLinksAreRelativeAndInert(t *testing.T) {
 	for name, expected := range map[string]string{
-		"a b+c":        `<a href="a%20b%2Bc">a b+c</a>`,
-		"é%?#/":        `<a href="%C3%A9%25%3F%23/">é%?#/</a>`,
-		`"><script>&'`: `<a href="%22%3E%3Cscript%3E%26%27">&#34;&gt;&lt;script&gt;&amp;&#39;</a>`,
-		"javascript:x": `<a href="javascript%3Ax">`,
-		"http.log":     `<a href="%68ttp.log">http.log</a>`,
+		"a b+c":          `<a href="a%20b%2Bc">a b+c</a>`,
+		"é%?#/":          `<a href="%C3%A9%25%3F%23/">é%?#/</a>`,
+		`"><script>&'`:   `<a href="%22%3E%3Cscript%3E%26%27">&#34;&gt;&lt;script&gt;&amp;&#39;</a>`,
+		"a\u202efit.exe": `<a href="a%E2%80%AEfit.exe">a\u202efit.exe</a>`,
+		"javascript:x":   `<a href="javascript%3Ax">`,
+		"http.log":       `<a href="%68ttp.log">http.log</a>`,
 	} {
 		var actual strings.Builder
 		if err := writeHTMLEntry(&actual, indexedDirectory{name: "d/"}, client.Object{Name: "d/" + name}); err != nil || !strings.Contains(actual.String(), expected) {

@@ -95,5 +95,5 @@ func executeTemplate(name string, data any) (template.HTML, error) {
 		return "", fmt.Errorf("render %s: %w", name, err)
 	}
 	// The template has escaped every value.
-	return template.HTML(page.String()), nil
+	return template.HTML(RevealBidiControls(page.String())), nil
 }

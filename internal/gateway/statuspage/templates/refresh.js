@@ -8,6 +8,9 @@ let updateTime = Date.now();
 let currentTitle = document.title;
 /** Why the latest request failed, or "". */
 let failure = "";
+/** A page that takes long to compute learns from shorter requests that its server is silent. */
+const probeMilliseconds = 4000;
+let isServerSilent = false;
 
 /**
  * Returns what identifies a node among its siblings. Siblings with equal keys match in order.
@@ -74,7 +77,7 @@ function updateChildren(parent, source) {
 /** @returns {void} */
 function showFreshness() {
   const ageMilliseconds = Date.now() - updateTime;
-  const isStale = failure !== "" || ageMilliseconds > staleMilliseconds;
+  const isStale = failure !== "" || isServerSilent || ageMilliseconds > staleMilliseconds;
   document.body.classList.toggle("stale", isStale);
   document.title = isStale ? "? out of date · chainstore" : currentTitle;
   const reason = failure || noAnswer;
@@ -114,6 +117,14 @@ async function refreshPage() {
   setTimeout(refreshPage, refreshMilliseconds);
 }
 
+/** @returns {Promise<void>} */
+async function probeServer() {
+  const url = new URL("healthz", location.origin + location.pathname);
+  isServerSilent = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(probeMilliseconds) }).then(() => false, () => true);
+  setTimeout(probeServer, probeMilliseconds);
+}
+
+if (refreshMilliseconds > probeMilliseconds) probeServer();
 setTimeout(refreshPage, refreshMilliseconds);
 setInterval(showFreshness, 1000);
 document.addEventListener("visibilitychange", showFreshness);
