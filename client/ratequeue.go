@@ -125,17 +125,23 @@ func (e *exchange) markRepeatCheck(epoch uint64) {
 	write.IsRepeatOnly = e.rate.isRepeatCheck
 }
 
+// recordRateReceipt advances the queue of each quota that has admitted the write, which may have waited in several.
 func (e *exchange) recordRateReceipt(now time.Time) {
-	queue := e.rate.queue
-	if queue == nil || e.rate.isRepeatCheck {
+	if e.rate.queue == nil || e.rate.isRepeatCheck {
 		return
 	}
-	e.chain.rateQueues.mutex.Lock()
-	defer e.chain.rateQueues.mutex.Unlock()
-	queue.receiptTime = now
-	if !now.Before(queue.resumeTime) {
-		queue.permitCount += permitsPerReceipt
-		queue.waiting.notifyOldest()
+	r := &e.chain.rateQueues
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, name := range listQuotaNames(&e.request.(*writeRequest).WriteRequest) {
+		queue := r.queues[name]
+		if queue == nil {
+			continue
+		}
+		if queue.receiptTime = now; !now.Before(queue.resumeTime) {
+			queue.permitCount += permitsPerReceipt
+			queue.waiting.notifyOldest()
+		}
 	}
 }
 

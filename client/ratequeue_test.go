@@ -108,6 +108,31 @@ func TestRateQuotaDelaysNoRepeatAndKeepsTheOrderOfNewKeys(t *testing.T) {
 	})
 }
 
+// Once the camera's quota has refused its writes, that of its lab refuses the first attempt of each.
+func TestWriteThatTwoRateQuotasDelayAdvancesBothQueues(t *testing.T) {
+	// A queue without receipts starts one write per maxRateWait.
+	const appendCount, maxDuration = 100, 100 * maxRateWait / 4
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.warmUp(c)
+		start, chain, isRefused := m.scheduler.Now(), m.chains[0], map[uint64]bool{}
+		chain.intercept = interceptWrites(func() error {
+			sequence := chain.writes[len(chain.writes)-1].Request.Sequence
+			switch {
+			case m.scheduler.Now()-start < time.Second:
+				return &Error{Code: ErrOverloaded, QuotaName: "lab1/camera", RetryAfterMilliseconds: 1000}
+			case !isRefused[sequence]:
+				isRefused[sequence] = true
+				return &Error{Code: ErrOverloaded, QuotaName: "lab1", RetryAfterMilliseconds: 10}
+			}
+			return nil
+		})
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) { m.appendText(c, "lab1/camera", "frame") })
+		if actual := m.scheduler.Now() - start; actual > maxDuration {
+			t.Errorf("the appends took %v, expected at most %v", actual, maxDuration)
+		}
+	})
+}
+
 func TestAppendsThatWaitForARateQuotaLeaveAFailedChain(t *testing.T) {
 	const appendCount, failureTime, maxDelay = 50, 2 * time.Second, 1500 * time.Millisecond
 	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {

@@ -56,6 +56,11 @@ func DecodeRevocationList(name string, encoded []byte) (*RevocationList, error) 
 	return list, nil
 }
 
+// HasToken reports whether l revokes tokenID.
+func (l *RevocationList) HasToken(tokenID string) bool {
+	return l.contains(parseHex(tokenID, tokenIDBytes))
+}
+
 func (l *RevocationList) contains(id []byte) bool {
 	ids := l.content.IDs
 	_, isFound := sort.Find(len(ids)/tokenIDBytes, func(index int) int { return bytes.Compare(id, ids[index*tokenIDBytes:][:tokenIDBytes]) })

@@ -149,7 +149,7 @@ type session struct {
 	listedMap        *cluster.Map
 	// storedMapVersion and storedLists have been read back.
 	storedMapVersion uint64
-	storedLists      map[string]bool
+	storedLists      map[string]*cluster.RevocationList
 	// unstoredAuthorities precede the next map.
 	unstoredAuthorities []string
 	// polledAddresses have a task that runs runTaskPolls.

@@ -24,13 +24,13 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lists := map[string]bool{}
+	lists := map[string]*cluster.RevocationList{}
 	for _, entry := range entries {
-		_, err := s.repository.ReadRevocationList(ctx, entry.Key)
-		if err != nil && !repository.IsObjectFailure(err) {
+		if list, err := s.repository.ReadRevocationList(ctx, entry.Key); err == nil {
+			lists[entry.Name] = list
+		} else if !repository.IsObjectFailure(err) {
 			return err
 		}
-		lists[entry.Name] = lists[entry.Name] || err == nil
 	}
 	var authorities []string
 	if len(s.Authorities) > 0 {
@@ -44,7 +44,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	}
 	isStored := stored != nil && bytes.Equal(stored.Encode(), m.Encode())
 	for _, name := range m.RevocationLists {
-		isStored = isStored && lists[name]
+		isStored = isStored && lists[name] != nil
 	}
 	s.withMutex(func() {
 		s.storedLists, s.storedMapVersion = lists, 0
@@ -167,7 +167,7 @@ func (s *session) storeAuthorities() error {
 
 func (s *session) storeRevocationList(m *cluster.Map, name string) error {
 	var isStored bool
-	s.withMutex(func() { isStored = s.storedLists[name] })
+	s.withMutex(func() { isStored = s.storedLists[name] != nil })
 	if isStored {
 		return nil
 	}
@@ -189,7 +189,7 @@ func (s *session) storeRevocationList(m *cluster.Map, name string) error {
 		err = s.writeObject(layout.Key{Kind: layout.KindRevocations, Name: name}, list.Encode())
 	}
 	if err == nil {
-		s.withMutex(func() { s.storedLists[name] = true })
+		s.withMutex(func() { s.storedLists[name] = list })
 	}
 	return err
 }

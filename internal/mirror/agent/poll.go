@@ -130,7 +130,7 @@ func (s *session) adoptMap(m *cluster.Map) error {
 	if m.Version <= s.clusterMap.Version {
 		return nil
 	}
-	err := lineage.CheckMap(m, s.clusterMap)
+	err := lineage.CheckMap(m, s.clusterMap, s.storedLists)
 	switch {
 	case err == nil:
 		s.clusterMap = m

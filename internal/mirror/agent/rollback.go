@@ -116,7 +116,7 @@ func (s *session) checkServerMap(c *chain, address string, version uint64) error
 		if c.staleMapCount++; version >= s.clusterMap.Version {
 			c.staleMapCount = 0
 		}
-		if checkMaps(s.clusterMap, nil, s.listedMap, s.listedMapVersion) == nil {
+		if s.checkMaps(s.clusterMap, nil, s.listedMap, s.listedMapVersion) == nil {
 			s.listedMap, s.listedMapVersion = nil, 0
 		}
 		if err != nil || s.listedMapVersion > 0 || c.staleMapCount > maxStaleMapCount {
@@ -134,12 +134,13 @@ func (s *session) checkServerMap(c *chain, address string, version uint64) error
 	if err := s.adoptMap(current); errors.Is(err, errSessionOutdated) {
 		return err
 	}
-	return s.recordIfRollback(checkMaps(current, known, listed, listedVersion), true)
+	s.withMutex(func() { err = s.checkMaps(current, known, listed, listedVersion) })
+	return s.recordIfRollback(err, true)
 }
 
-// checkMaps fails unless current contains known and listed, which may be nil, and has at least listedVersion.
-func checkMaps(current, known, listed *cluster.Map, listedVersion uint64) error {
-	return cmp.Or(lineage.CheckMap(current, known), lineage.CheckMap(current, listed), lineage.CheckMapVersion(current, listedVersion))
+// checkMaps fails unless current contains known and listed, which may be nil, and has at least listedVersion. The caller holds the mutex.
+func (s *session) checkMaps(current, known, listed *cluster.Map, listedVersion uint64) error {
+	return cmp.Or(lineage.CheckMap(current, known, s.storedLists), lineage.CheckMap(current, listed, s.storedLists), lineage.CheckMapVersion(current, listedVersion))
 }
 
 // fetchConfirmedMap returns the map of a server after that has read the registry.
@@ -207,6 +208,6 @@ func (s *session) isRollbackSuperseded(m *cluster.Map) bool {
 	if m.Mirror == nil {
 		return m.Version > s.clusterMap.Version
 	}
-	hasMergedMap := errors.Is(s.rollback, lineage.ErrMapNotContained) && m.Version > s.clusterMap.Version && checkMaps(m, s.clusterMap, s.listedMap, s.listedMapVersion) == nil
+	hasMergedMap := errors.Is(s.rollback, lineage.ErrMapNotContained) && m.Version > s.clusterMap.Version && s.checkMaps(m, s.clusterMap, s.listedMap, s.listedMapVersion) == nil
 	return hasMergedMap || !reflect.DeepEqual(m.Mirror, s.mirror)
 }

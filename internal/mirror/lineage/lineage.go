@@ -28,7 +28,8 @@ func CheckMapVersion(current *cluster.Map, mirroredVersion uint64) error {
 }
 
 // CheckMap fails unless current equals mirrored, or is a later map with all its chains, gaps and revocations. mirrored may be nil.
-func CheckMap(current, mirrored *cluster.Map) error {
+// lists has the known revocation lists by name. Any other list of current may have every token.
+func CheckMap(current, mirrored *cluster.Map, lists map[string]*cluster.RevocationList) error {
 	if mirrored == nil || mirrored == current {
 		return nil
 	}
@@ -47,18 +48,11 @@ func CheckMap(current, mirrored *cluster.Map) error {
 			return fmt.Errorf("%w: cluster map version %d lacks a restore of chain %d, which version %d had", ErrMapNotContained, current.Version, chain.ID, mirrored.Version)
 		}
 	}
-	return checkRevocations(current, mirrored)
-}
-
-// checkRevocations needs no list's content, so it takes a further list for the one into which the recent revocations have moved.
-func checkRevocations(current, mirrored *cluster.Map) error {
-	listMissing := func(expected, actual []string) []string {
-		return slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return slices.Contains(actual, name) })
-	}
-	missing := listMissing(mirrored.RevocationLists, current.RevocationLists)
-	if len(missing) == 0 && len(current.RevocationLists) == len(mirrored.RevocationLists) {
-		missing = listMissing(mirrored.RevokedTokens, current.RevokedTokens)
-	}
+	missing := slices.DeleteFunc(slices.Clone(mirrored.RevokedTokens), func(tokenID string) bool {
+		mayHaveToken := func(name string) bool { return lists[name] == nil || lists[name].HasToken(tokenID) }
+		return slices.Contains(current.RevokedTokens, tokenID) || slices.ContainsFunc(current.RevocationLists, mayHaveToken)
+	})
+	missing = append(missing, slices.DeleteFunc(slices.Clone(mirrored.RevocationLists), func(name string) bool { return slices.Contains(current.RevocationLists, name) })...)
 	if len(missing) > 0 {
 		return fmt.Errorf("%w: cluster map version %d lacks the revocation %s, which version %d had", ErrMapNotContained, current.Version, missing[0], mirrored.Version)
 	}

@@ -52,8 +52,7 @@ type S3 struct {
 	core           *minio.Core
 	location       string
 	bucket, prefix string
-	// referenceKey is nil, or the first object that a request has returned. That is a generation's record, which is never deleted.
-	referenceKey atomic.Pointer[string]
+	reference      atomic.Pointer[referenceObject]
 }
 
 // NewS3 returns a store that connects on first use, and only to config.Endpoint. The library replaces Amazon's global endpoint by the region's.

@@ -28,7 +28,9 @@ func (s *S3) Get(ctx context.Context, key string, offset, lengthBytes int64) (io
 	if err != nil {
 		return nil, s.classifyReadError(ctx, key, offset, err)
 	}
-	s.referenceKey.CompareAndSwap(nil, &key)
+	if reference := s.reference.Load(); reference == nil || reference.hasFailed {
+		s.reference.Store(&referenceObject{key: key})
+	}
 	return &s3Body{body, ctx, s, key, offset}, nil
 }
 
@@ -87,11 +89,27 @@ func (s *S3) classifyReadError(ctx context.Context, key string, offset int64, er
 		return failure
 	}
 	for range confirmationCount {
-		if reference := s.referenceKey.Load(); reference != nil && s.discardRange(ctx, *reference, 0) != nil || !mayConcernObject(s.discardRange(ctx, key, offset)) {
+		if !s.readsReference(ctx) || !mayConcernObject(s.discardRange(ctx, key, offset)) {
 			return failure
 		}
 	}
 	return fmt.Errorf("%w: %w", ErrUnreadable, failure)
+}
+
+// referenceObject is the first that a request has returned since the previous one failed. That is usually a generation's record.
+type referenceObject struct {
+	key       string
+	hasFailed bool
+}
+
+// readsReference reports whether the service still returns an object that it has returned, if there is one.
+func (s *S3) readsReference(ctx context.Context) bool {
+	reference := s.reference.Load()
+	if reference == nil || s.discardRange(ctx, reference.key, 0) == nil {
+		return true
+	}
+	s.reference.CompareAndSwap(reference, &referenceObject{reference.key, true})
+	return false
 }
 
 func (s *S3) discardRange(ctx context.Context, key string, offset int64) error {

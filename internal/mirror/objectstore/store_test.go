@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -124,6 +125,28 @@ func TestS3CallsAnObjectUnreadableOnlyIfItKeepsFailingWhileAnotherIsRead(t *test
 				t.Errorf("error = %v, expected an unknown result, and is_unreadable=%t", err, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestS3FindsAnUnreadableObjectAfterItsFirstOneIsDeleted(t *testing.T) {
+	var isDeleted atomic.Bool
+	store := startMockBucket(t, 0, func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		if name := path.Base(request.URL.Path); name == "chunk" {
+			response.WriteHeader(http.StatusForbidden)
+		} else if name == "old" && isDeleted.Swap(true) {
+			response.WriteHeader(http.StatusNotFound)
+		}
+	})
+	var err error
+	for _, key := range []string{"old", "chunk", "new", "chunk"} {
+		var body io.ReadCloser
+		if body, err = store.Get(t.Context(), key, 0, 0); err == nil {
+			body.Close()
+		}
+	}
+	if !errors.Is(err, objectstore.ErrUnreadable) {
+		t.Errorf("error = %v, expected %v", err, objectstore.ErrUnreadable)
 	}
 }
 

@@ -99,7 +99,7 @@ func checkGenerationIsContained(ctx context.Context, request MirrorRequest, root
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(lineage.CheckMapVersion(m, listedVersion), lineage.CheckMap(m, stored))
+	err = cmp.Or(lineage.CheckMapVersion(m, listedVersion), lineage.CheckMap(m, stored, nil))
 	switch {
 	case source.FindParent() != 0 && (err != nil || stored == nil):
 		return refusef("%v was started by a restore of the site, from which this cluster does not descend. "+
