@@ -35,6 +35,7 @@ func (s *Store) listObjects(search *index.Search, builders []*index.Builder, han
 	for _, builder := range builders {
 		search.AddBuilder(builder)
 	}
+	search.AddSupplements()
 	for _, log := range retainedLogs {
 		state := s.State(log)
 		search.AddRetainedNames(state.RetainedNames, log, state.ListIdentified())

@@ -49,6 +49,18 @@ func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset 
 	return count, nil
 }
 
+// FindArchivedEnd returns the end of the prefix of bounds, a range of the file name, that is visible and in packs. It reads no index.
+func (s *Store) FindArchivedEnd(name string, bounds rangeset.Range, visibleLength func(cluster.EpochID) uint64) uint64 {
+	if !s.extents.HasPacks() {
+		return bounds.Start
+	}
+	runs := s.findPackedRuns(name, bounds, visibleLength)
+	if len(runs) == 0 {
+		return bounds.Start
+	}
+	return min(runs[len(runs)-1].Range.End, bounds.End)
+}
+
 // continuesScan reports whether a read of run at the file offset start probably follows one that ended there. A
 // client's pieces shrink with its share of a busy disk, and without read-ahead each would then cost a seek.
 func (s *Store) continuesScan(run index.Run, start uint64) bool {

@@ -44,14 +44,20 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if handle != nil {
 		defer handle.Release()
 	}
+	supplements := s.ListSupplements()
 	readRun := func(run index.Run) ([]byte, error) {
-		encoded, err := s.readRunForQuery(requester, run, query.OmitsLostRuns)
+		encoded, err := s.readRunForQuery(requester, run, query.OmitsLostRuns, supplements)
 		if err == nil && run.PackEnd == 0 && query.Kind == protocol.QueryChunks && query.Range.Length() <= MaxCachedReadBytes {
 			s.chunkRuns.Add(query.Name, run, encoded)
 		}
 		return encoded, err
 	}
-	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.config.Chain.ListWaived}
+	search := index.Search{
+		Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.config.Chain.ListWaived, Supplements: supplements,
+		ListSurvivors: func(run index.Run, cause error) ([]record.Entry, error) {
+			return s.listSurvivors(requester, run, cause)
+		},
+	}
 	if query.Kind == protocol.QueryObjects {
 		return s.listObjects(&search, builders, handle)
 	}
@@ -68,6 +74,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		handle.Suspect(s.newCatalogRead(handle, query, visibleLength))
 		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
+	search.AddSupplements()
 	return search.Finish()
 }
 

@@ -3,78 +3,193 @@
 package rules
 
 import (
-	"maps"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
-	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// restoreSegmentsUnderTruncatedPack truncates every copy of a pack, and gives b the segments
-// of the start of its range. It returns their paths, and the receipt of a blob in them.
-func (s *script) restoreSegmentsUnderTruncatedPack(losesCatalogs bool) (paths []string, receipt protocol.Receipt) {
+// truncatedPack is a pack of which every copy has lost its end, and a backup of the segments of the start of its range.
+type truncatedPack struct {
+	epoch  uint64
+	backup logBackup
+	// saved is in the backup, and lost is the next blob of its file.
+	saved, lost protocol.Receipt
+	keyed       write
+}
+
+func (s *script) truncatePackEverywhere(losesCatalogs bool) (p truncatedPack) {
 	s.addArchiveDisks(testPackBytes, s.machines...)
-	epoch := s.readLatestProjection().Epoch
-	s.sendWrite(s.newWrite(record.KindObject, "saved", 0, "the manifest")).expectReceipt()
-	// A pack sorts its runs by name, so the truncation removes this one.
-	w := s.newAppend("blob in the backup")
-	w.Name = "z"
-	receipt = s.sendWrite(w).expectReceipt()
+	p.epoch = s.readLatestProjection().Epoch
+	// A pack sorts its runs by name, and objects follow them, so the truncation removes all of these.
+	s.sendObjectWrite("saved", "the content").expectReceipt()
+	p.keyed = s.newAppend("blob in the backup")
+	p.keyed.Name, p.keyed.Key = "z", record.ComputeKey("z", "key")
+	p.saved = s.sendWrite(p.keyed).expectReceipt()
 	s.sleep(settleDuration)
-	backup := map[string]memoryfilesystem.Snapshot{}
-	for _, path := range s.b.listLogFiles(epoch, ".log") {
-		backup[path] = s.b.disks.Snapshot(path)
-	}
+	p.backup = s.b.backUpLog(p.epoch)
+	later := s.newAppend("blob after the backup")
+	later.Name = "z"
+	p.lost = s.sendWrite(later).expectReceipt()
 	s.appendNumbered(1, 3)
 	s.archiveEverything()
 	s.killAll()
 	for _, m := range s.machines {
-		for _, path := range slices.Concat(m.listLogFiles(epoch, ".log"), m.listLogFiles(epoch, ".idx")) {
+		for _, path := range slices.Concat(m.listLogFiles(p.epoch, ".log"), m.listLogFiles(p.epoch, ".idx")) {
 			m.disks.Delete(path)
 		}
-		path := m.listLogFiles(epoch, ".pack")[0]
-		m.disks.Truncate(path, 4*pack.BlockBytes)
+		m.disks.Truncate(m.listLogFiles(p.epoch, ".pack")[0], 4*pack.BlockBytes)
 		if losesCatalogs {
 			m.deleteCatalog()
 		}
 	}
-	for _, path := range slices.Sorted(maps.Keys(backup)) {
-		s.b.disks.Restore(path, backup[path])
-	}
 	s.startMembers(s.machines...)
-	s.sleep(5 * time.Second)
-	return slices.Sorted(maps.Keys(backup)), receipt
+	return p
 }
 
-func TestR14LossIsNotListedWhileAPartialPackHidesAnIntactSegment(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		paths, _ := s.restoreSegmentsUnderTruncatedPack(true)
-		refusal := s.sendJSON(s.b, protocol.TypeLosses, protocol.LossRequest{}).expectError(protocol.Unavailable)
-		expectEqual(s, "the refusal names a segment", strings.Contains(refusal.Message, ".log"), true)
+func (s *script) restoreSegmentsUnder(p truncatedPack) {
+	s.b.writeBackup(p.backup)
+	s.b.verifyReplica()
+	s.verifyAndWaitForSalvage()
+}
 
-		for _, path := range paths {
-			s.b.disks.Delete(path)
-		}
-		s.sendJSON(s.b, protocol.TypeLosses, protocol.LossRequest{}).expectReply()
-	})
+func (s *script) expectRestoredRecords(p truncatedPack) {
+	s.Helper()
+	s.waitForFinalSeals()
+	s.sendRead(p.saved).expectData(p.keyed.payload)
+	s.sendObjectRead("saved").expectReply()
+	s.sendRead(p.lost).expectError(protocol.DataLost)
 }
 
 func TestRestoredSegmentUnderATruncatedPackIsRead(t *testing.T) {
 	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
-		_, receipt := s.restoreSegmentsUnderTruncatedPack(false)
+	for _, losesCatalogs := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			p := s.truncatePackEverywhere(losesCatalogs)
+			s.restoreSegmentsUnder(p)
+			s.sendRead(p.saved).expectData(p.keyed.payload)
+			s.declareCommonLosses(p.epoch, true)
+			s.expectRestoredRecords(p)
+			expectEqual(s, "listed objects", len(s.listObjects("saved").Entries), 1)
+			expectEqual(s, "the object is unreadable", s.listObjects("saved").Entries[0].IsUnreadable(), false)
+
+			// The peers have copied the restored batches.
+			s.replaceServer(s.b)
+			s.restartAll()
+			s.verifyAndWaitForSalvage()
+			s.expectRestoredRecords(p)
+		})
+	}
+}
+
+func TestR14SegmentThatIsRestoredUnderAPartialPackEndsItsWaiver(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		p := s.truncatePackEverywhere(true)
+		s.declareCommonLosses(p.epoch, true)
+		s.expectAbsence("saved", true)
+
+		s.restoreSegmentsUnder(p)
+		s.expectRestoredRecords(p)
+		s.sendObjectRead("other").expectError(protocol.DataLost)
+		s.waiveLosses()
+		s.expectAbsence("other", true)
+		s.expectRestoredRecords(p)
+	})
+}
+
+func TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		p := s.truncatePackEverywhere(true)
+		s.restoreSegmentsUnder(p)
+		s.declareCommonLosses(p.epoch, true)
+		s.killAll()
 		for _, m := range s.machines {
-			m.verifyReplica()
+			for _, path := range m.listLogFiles(p.epoch, ".log") {
+				m.disks.Delete(path)
+			}
 		}
-		s.sleep(time.Minute)
-		if _, err := s.sendRead(receipt).waitForResponse(); err != nil {
-			s.reportOpenBug("error = %v, expected the blob", err)
+		s.startMembers(s.machines...)
+		s.verifyAndWaitForSalvage()
+		s.sendObjectRead("saved").expectError(protocol.DataLost)
+		s.sendWrite(p.keyed).expectError(protocol.DataLost)
+		s.expectAbsence("other", true)
+	})
+}
+
+func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
+	t.Parallel()
+	for _, losesMetadata := range []bool{true, false} {
+		runScript(t, func(s *script) {
+			s.addArchiveDisks(testPackBytes, s.machines...)
+			epoch := s.readLatestProjection().Epoch
+			var receipt protocol.Receipt
+			for _, prefix := range []string{"a", "b"} {
+				w := s.newAppend("blob of " + prefix + strings.Repeat(".", 2*pack.BlockBytes))
+				w.Name = prefix
+				receipt = s.sendWrite(w).expectReceipt()
+			}
+			s.archiveEverything()
+			s.killAll()
+			// The power loss has brought back the segments that the pack replaced.
+			expectEqual(s, "a has a leftover segment", len(s.a.listLogFiles(epoch, ".log")) > 0, true)
+			for _, m := range s.machines {
+				for m.holdsPayload("blob of b") {
+					offset := -32
+					if path, _ := m.findPayload("blob of b"); strings.HasSuffix(path, ".log") && !losesMetadata {
+						offset = 0
+					}
+					m.overwritePayload("blob of b", offset, strings.Repeat("!", 64))
+				}
+			}
+			s.startMembers(s.machines...)
+			s.verifyAndWaitForSalvage()
+			s.sendRead(receipt).expectError(protocol.DataLost)
+			expectEqual(s, "lost files", fmt.Sprint(slices.Compact(s.listLostNames(s.a))), fmt.Sprint([]string{receipt.File}))
+		})
+	}
+}
+
+// The block with the lost index also has the end of the previous blob, whose batch only the server without a pack holds.
+func TestR14PackThatOnlyAPeersSegmentCompletesCountsAsACopy(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.b, s.c)
+		epoch := s.readLatestProjection().Epoch
+		var writes []write
+		var receipts []protocol.Receipt
+		for number, prefix := range []string{"a", "b"} {
+			w := s.newAppend(formatMarker(number) + strings.Repeat(".", sharedBlobBytes))
+			w.Name = prefix
+			writes, receipts = append(writes, w), append(receipts, s.sendWrite(w).expectReceipt())
+			s.sleep(settleDuration)
 		}
+		s.archiveEverything()
+		s.killAll()
+		for _, m := range []*machine{s.b, s.c} {
+			for _, path := range slices.Concat(m.listLogFiles(epoch, ".log"), m.listLogFiles(epoch, ".idx")) {
+				m.disks.Delete(path)
+			}
+			path, offset := m.findPayload(formatMarker(1))
+			m.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes, make([]byte, pack.BlockBytes))
+		}
+		path, offset := s.a.findBatchHeader(1)
+		s.a.disks.Truncate(path, offset)
+		for _, path := range s.a.listLogFiles(epoch, ".idx") {
+			s.a.disks.Delete(path)
+		}
+		s.a.deleteCatalog()
+		s.startMembers(s.machines...)
+		s.declareCommonLosses(epoch, false)
+		s.expectNoFurtherRepair()
+
+		s.replaceServer(s.a)
+		s.sendRead(receipts[0]).expectData(writes[0].payload)
+		s.sendRead(receipts[1]).expectError(protocol.DataLost)
 	})
 }

@@ -3,14 +3,10 @@
 package rules
 
 import (
-	"errors"
 	"flag"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -28,52 +24,6 @@ func runOpenBugScript(t *testing.T, steps func(s *script)) {
 func (s *script) reportOpenBug(format string, arguments ...any) {
 	s.Helper()
 	s.Fatalf("open bug: "+format, arguments...)
-}
-
-func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
-	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
-		s.addArchiveDisks(testPackBytes, s.machines...)
-		epoch := s.readLatestProjection().Epoch
-		var receipt protocol.Receipt
-		for _, prefix := range []string{"a", "b"} {
-			w := s.newAppend("blob of " + prefix + strings.Repeat(".", 2*pack.BlockBytes))
-			w.Name = prefix
-			receipt = s.sendWrite(w).expectReceipt()
-		}
-		s.archiveEverything()
-		s.killAll()
-		// The power loss has brought back the segments that the pack replaced.
-		expectEqual(s, "a has a leftover segment", len(s.a.listLogFiles(epoch, ".log")) > 0, true)
-		for _, m := range s.machines {
-			for m.holdsPayload("blob of b") {
-				m.overwritePayload("blob of b", -32, strings.Repeat("!", 64))
-			}
-		}
-		s.startMembers(s.machines...)
-		for _, m := range s.machines {
-			m.verifyReplica()
-		}
-		s.sleep(time.Minute)
-		if _, err := s.sendRead(receipt).waitForResponse(); !errors.Is(err, protocol.DataLost) {
-			s.reportOpenBug("error = %v, expected data_lost", err)
-		}
-	})
-}
-
-func TestChunksOfAReadableRunWithALostIndexAreListed(t *testing.T) {
-	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
-		shared := s.archiveAndDestroy(func(m *machine) { m.overwritePayload(formatMarker(damagedNumber), -32, strings.Repeat("!", 32)) })
-		intact := shared.receipts[damagedNumber]
-		intact.Offset, intact.Length = intact.Offset+pack.BlockBytes, 1
-		s.sendRead(intact).expectData(".")
-		query := protocol.Query{Kind: protocol.QueryChunks, Name: intact.File, Range: rangeset.Range{Start: intact.Offset, End: intact.Offset + 1}, Limit: 1}
-		request := protocol.ListRequest{Epoch: s.readLatestProjection().ID(), Query: query}
-		if _, err := s.sendJSON(s.findTail(), protocol.TypeList, request).waitForResponse(); err != nil {
-			s.reportOpenBug("error = %v, expected a chunk", err)
-		}
-	})
 }
 
 func TestChainServesIfTheRegistryFailsDuringAnOptionalChange(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -31,6 +32,12 @@ func (f *Finder) ReadArchived(requester diskqueue.Requester, view *epoch.View, n
 		count = len(destination)
 	}
 	return count, nil
+}
+
+// FindArchivedEnd returns the end of the prefix of bounds that ReadArchived would read, which needs no index of a run. view must have a replica.
+func (f *Finder) FindArchivedEnd(view *epoch.View, name string, bounds rangeset.Range) uint64 {
+	watermark := view.FindReadWatermark()
+	return f.Store.FindArchivedEnd(name, bounds, func(log cluster.EpochID) uint64 { return view.History.VisibleLength(log, watermark) })
 }
 
 // forwardRead reports whether another member filled destination. That costs the member one seek

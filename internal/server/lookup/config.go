@@ -33,6 +33,7 @@ type Store interface {
 	ListLostRuns(log cluster.EpochID, r rangeset.Range) (records []protocol.LostRecord, isComplete bool, err error)
 	ReadCached(name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (isFilled bool)
 	ReadArchived(requester diskqueue.Requester, name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (count int, err error)
+	FindArchivedEnd(name string, bounds rangeset.Range, visibleLength func(cluster.EpochID) uint64) uint64
 	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead, complete func(index int, err error))
 	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
 	CheckReadable(log cluster.EpochID, r rangeset.Range) error

@@ -290,8 +290,8 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 		response.Gaps, response.Waived = f.findGaps(history, request)
 		addWaivedGaps(&response, earlier)
 	}
-	if lost, isLost := errors.AsType[*storage.LostRunError](err); isLost {
-		return response, protocol.Errorf(protocol.DataLost, "%v", lost)
+	if _, isLost := errors.AsType[*storage.LostRunError](err); isLost {
+		return response, protocol.Errorf(protocol.DataLost, "%v", err)
 	}
 	return response, err
 }

@@ -57,6 +57,7 @@ type Inventory interface {
 	FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFound bool)
 	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
 	ListSegments(log cluster.EpochID, ranges rangeset.Set) []protocol.FileLocation
+	ListSupplementedBatches(log cluster.EpochID, ranges rangeset.Set) rangeset.Set
 	IsDiskFast(id string) bool
 	DescribeDiskAt(log cluster.EpochID, offset uint64) diskqueue.Status
 	SegmentBytes() uint64

@@ -124,7 +124,9 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 		missing := r.Held(log).Gaps(rangeset.Range{End: length})
 		if len(missing) > 0 {
 			deficit.incompleteLogs = append(deficit.incompleteLogs, log)
-			missing = missing.Subtract(r.ListSalvaged(log))
+			// No pack with a salvaged loss can be rebuilt, so a copy of its other batches in another file is all that repair achieves.
+			salvaged := r.ListSalvaged(log)
+			missing = missing.Subtract(salvaged).Subtract(r.Inventory.ListSupplementedBatches(log, salvaged))
 		}
 		if len(missing) > 0 {
 			deficit.MissingBytes += missing.Length()

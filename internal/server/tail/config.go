@@ -43,6 +43,7 @@ type Finder interface {
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadCached(view *epoch.View, name string, offset uint64, destination []byte) (isFilled bool)
 	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error)
+	FindArchivedEnd(view *epoch.View, name string, bounds rangeset.Range) uint64
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
 	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead) error
 }

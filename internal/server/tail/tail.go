@@ -104,7 +104,10 @@ func (t *Tail) serveRead(view *epoch.View, read dataRead) error {
 			return err
 		}
 		return t.replyWithData(request, 0, read.arrival, func([]byte) error {
-			return t.visitChunks(diskqueue.NewReader(request.Caller(), read.Length), view, file, read.ReadRequest, func([]record.Entry) error { return nil })
+			end := read.Offset + read.Length
+			start := t.Finder.FindArchivedEnd(view, read.Name, rangeset.Range{Start: read.Offset, End: end})
+			rest := protocol.ReadRequest{Name: read.Name, Offset: start, Length: end - start}
+			return t.visitChunks(diskqueue.NewReader(request.Caller(), read.Length), view, file, &rest, func([]record.Entry) error { return nil })
 		})
 	}
 	request.SetReloader(func(offset int, part []byte) error { return t.readPart(view, read, offset, part) })

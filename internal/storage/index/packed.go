@@ -108,6 +108,12 @@ func NewRunDecoder(data []byte, log cluster.EpochID, extentStart uint64) (*RunDe
 	return &RunDecoder{data: data, extentStart: extentStart, first: first, headerBytes: len(data) - len(decoder.Remaining())}, nil
 }
 
+// NewAppendDecoder is NewRunDecoder for data, an unverified run of appends, whose header it does not read.
+func NewAppendDecoder(data []byte, run NamedRun) *RunDecoder {
+	first := record.Entry{Record: record.Record{Kind: record.KindAppend, Name: run.Name, Offset: run.Range.Start}, Location: record.Location{Log: run.Log}}
+	return &RunDecoder{data: data, extentStart: run.ExtentStart, first: first}
+}
+
 // FirstSlot returns the slot of the first record.
 func (d *RunDecoder) FirstSlot() Slot { return Slot{IndexOffset: uint64(d.headerBytes)} }
 

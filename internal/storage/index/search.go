@@ -35,6 +35,10 @@ type Search struct {
 	VisibleLength func(cluster.EpochID) uint64
 	// ReadRun returns the verified bytes of a run that the catalog lists.
 	ReadRun func(Run) ([]byte, error)
+	// ListSurvivors, unless nil, returns the verified records of a run for which ReadRun has failed with cause.
+	ListSurvivors func(run Run, cause error) ([]record.Entry, error)
+	// Supplements may have further records of such a run.
+	Supplements []*Supplement
 	// ListWaived, unless nil, returns the lost ranges of a log whose proof was waived. The name, key or
 	// range of a record there may have been written again. The record then yields to that write, should a copy turn up.
 	ListWaived func(epochNumber uint64) rangeset.Set
@@ -219,7 +223,7 @@ func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset
 	}
 	if data == nil {
 		if data, s.err = s.ReadRun(*run); s.err != nil {
-			return entries
+			return s.appendSurvivors(entries, run, bounds)
 		}
 	}
 	entries, s.err = run.appendEntries(entries, data, bounds, visibleLength)

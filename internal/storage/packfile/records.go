@@ -23,6 +23,8 @@ type damagedPack struct {
 	summary *index.Summary
 	// lostRanges maps the position of a run to the rangeset.Set of its file that is in invalid blocks.
 	lostRanges sync.Map
+	// slots maps the position of a run to the []index.Slot of its records.
+	slots sync.Map
 }
 
 // Records is what the runs of a pack say about a log range.
@@ -30,7 +32,13 @@ type Records struct {
 	*damagedPack
 	// Entries are those whose batches overlap the range. lostRuns may have had more.
 	Entries  []record.Entry
-	lostRuns []index.NamedRun
+	lostRuns []lostRun
+}
+
+// lostRun is a run whose index is damaged, and the file ranges of its surviving records.
+type lostRun struct {
+	index.NamedRun
+	survived rangeset.Set
 }
 
 // IsComplete reports whether the range has no other records than r.Entries.
@@ -45,14 +53,8 @@ func (a *Accessor) ReadRecords(requester diskqueue.Requester, file segment.Segme
 }
 
 func (a *Accessor) readRecordsWith(reader pack.Reader, class diskqueue.Class, file segment.Segment, r rangeset.Range) (found Records, err error) {
-	found.damagedPack = a.latestDamagedPack.Load()
-	if found.damagedPack == nil || found.file != file {
-		summary, err := ReadSummary(class, file)
-		if err != nil {
-			return found, err
-		}
-		found.damagedPack = &damagedPack{file: file, summary: summary}
-		a.latestDamagedPack.Store(found.damagedPack)
+	if found.damagedPack, err = a.loadDamagedPack(class, file); err != nil {
+		return found, err
 	}
 	runs, err := found.summary.ListRuns(r)
 	for _, run := range runs {
@@ -60,17 +62,69 @@ func (a *Accessor) readRecordsWith(reader pack.Reader, class diskqueue.Class, fi
 		if err != nil {
 			return found, err
 		}
+		var entries []record.Entry
 		if encoded == nil {
-			found.lostRuns = append(found.lostRuns, run)
-			continue
+			entries, err = found.listSurvivors(reader, run)
+			lost := lostRun{NamedRun: run}
+			for position := range entries {
+				lost.survived = lost.survived.Add(entries[position].Range())
+			}
+			found.lostRuns = append(found.lostRuns, lost)
+		} else {
+			entries, err = run.DecodeEntries(encoded)
 		}
-		entries, err := run.DecodeEntries(encoded)
 		if err != nil {
 			return found, err
 		}
 		found.Entries = append(found.Entries, slices.DeleteFunc(entries, func(entry record.Entry) bool { return !entry.Location.Batch.Overlaps(r) })...)
 	}
 	return found, err
+}
+
+func (a *Accessor) loadDamagedPack(class diskqueue.Class, file segment.Segment) (*damagedPack, error) {
+	if latest := a.latestDamagedPack.Load(); latest != nil && latest.file == file {
+		return latest, nil
+	}
+	summary, err := ReadSummary(class, file)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &damagedPack{file: file, summary: summary}
+	a.latestDamagedPack.Store(loaded)
+	return loaded, nil
+}
+
+// ListSurvivors returns the records of run, whose index in file is damaged, that lie in valid blocks.
+func (a *Accessor) ListSurvivors(requester diskqueue.Requester, file segment.Segment, run index.Run) ([]record.Entry, error) {
+	if !pack.MayHaveSurvivors(run) {
+		return nil, nil
+	}
+	p, err := a.loadDamagedPack(requester.Class, file)
+	if err != nil {
+		return nil, IgnoreCorruption(err)
+	}
+	runs, err := p.summary.ListRuns(rangeset.Range{Start: run.FirstBatchEnd - 1, End: run.FirstBatchEnd})
+	position := slices.IndexFunc(runs, func(other index.NamedRun) bool { return other.Offset == run.Offset })
+	if position < 0 {
+		return nil, err
+	}
+	return p.listSurvivors(a.Files.NewPackReader(requester, file, 0), runs[position])
+}
+
+func (p *damagedPack) listSurvivors(reader pack.Reader, run index.NamedRun) ([]record.Entry, error) {
+	if !pack.MayHaveSurvivors(run.Run) || run.Name == "" {
+		return nil, nil
+	}
+	slots, isCached := p.slots.Load(run.Offset)
+	if !isCached {
+		listed, err := reader.ListSlots(run.Run)
+		if err != nil {
+			return nil, IgnoreCorruption(err)
+		}
+		slots = listed
+		p.slots.Store(run.Offset, listed)
+	}
+	return reader.ReadSurvivors(run, slots.([]index.Slot))
 }
 
 // HasRecord reports whether the pack of view has an intact record whose payload is the range payload of the batch at
@@ -85,7 +139,7 @@ func (a *Accessor) HasRecord(view segment.Slice, batchRange, payload rangeset.Ra
 			return payload == rangeset.Range{Start: entry.Location.Position, End: entry.Location.Position + entry.PayloadBytes()}
 		})
 		// Records without a payload can share a position, so a lost one may be the requested one.
-		if position < 0 || payload.IsEmpty() && slices.ContainsFunc(found.lostRuns, func(run index.NamedRun) bool { return run.Name == "" }) {
+		if position < 0 || payload.IsEmpty() && slices.ContainsFunc(found.lostRuns, func(run lostRun) bool { return run.Name == "" }) {
 			return pack.ErrCorrupt
 		}
 		return verifyPackedPayload(reader, &found.Entries[position])
@@ -126,24 +180,31 @@ func (a *Accessor) ReadLog(requester diskqueue.Requester, file segment.Segment, 
 }
 
 // ListLostRuns names the unreadable parts of the runs whose index is damaged, and that may have records in r.
-// isComplete is true if ReadRecords returns all other records of r.
-func (a *Accessor) ListLostRuns(file segment.Segment, r rangeset.Range) (records []protocol.LostRecord, isComplete bool, err error) {
+// isComplete is true if ReadRecords or supplement, which may be nil, has all other records of r.
+func (a *Accessor) ListLostRuns(file segment.Segment, r rangeset.Range, supplement *index.Supplement) (records []protocol.LostRecord, isComplete bool, err error) {
 	found, err := a.ReadRecords(diskqueue.Requester{Class: diskqueue.Scrub}, file, r)
 	if err != nil {
 		return nil, false, nil //nolint:nilerr // Without a summary no run has a name.
 	}
+	isComplete = !found.summary.IsPartial
 	for _, run := range found.lostRuns {
+		if supplement.HasRun(&run.Run) {
+			continue
+		}
 		lost := rangeset.Set{run.Range}
 		if run.Name != "" && !run.IsObject {
 			if lost, err = a.findLostPayloads(found.damagedPack, run.Run); err != nil {
 				return nil, false, err
 			}
+			lost = lost.Subtract(run.survived).Subtract(supplement.ListCoveredRanges(run.Name))
 		}
 		if run.Name != "" && len(lost) > 0 {
 			records = append(records, protocol.LostRecord{Name: run.Name, IsManifest: run.IsObject, Ranges: lost})
+		} else {
+			isComplete = false
 		}
 	}
-	return records, !found.summary.IsPartial && len(records) == len(found.lostRuns), nil
+	return records, isComplete, nil
 }
 
 // findLostPayloads returns the file ranges of run that are in invalid blocks.

@@ -10,7 +10,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
-	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -93,9 +92,10 @@ func (s *Service) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
 }
 
 // CheckReadable reads r again from every file. It fails if a disk or a byte cannot be read, since that may be intact.
-// It also fails if a Damaged batch in the segment at r.Start is intact, or if a segment has records of a partial pack there.
+// It also fails if a Damaged batch in the segment at r.Start is intact, or if a segment has records of a partial pack there that its supplement lacks.
 func (s *Service) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 	view, _ := s.config.Extents.Find(log, r.Start) // Without an extent the view is empty.
+	described := s.findSupplement(view).Described
 	var intact rangeset.Range
 	err := s.VisitCopies(log, r, func(g segment.Segment) error {
 		// r may span many files, so each scan stops at the end of its own.
@@ -104,9 +104,9 @@ func (s *Service) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 			return err
 		}
 		stored := rangeset.Range{Start: r.Start, End: min(r.End, end-end%batch.Alignment+batch.Alignment)}
-		// No lookup reads a segment within a pack's range, so a waiver would make its names absent.
-		isHidden := view.IsPartial && !g.IsPack() && !IsAttempt(view, g, end)
 		return s.scanCopy(g, stored, func(found segment.Span) error {
+			// A waiver would make the names of a batch absent that no lookup finds.
+			isHidden := view.IsPartial && !g.IsPack() && !described.Contains(found.Range)
 			if isHidden && found.IsIntact && len(found.Batch.Entries) > 0 && view.Contains(found.Range) {
 				return fmt.Errorf("batch %v is intact there, but the pack %s hides it and has lost records: restore all segments of range %v, or move these segments away to give them up",
 					found.Range, view.Segment.Path(), view.Range)
@@ -121,12 +121,6 @@ func (s *Service) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 		return err
 	}
 	return s.checkDamageCleared(view, intact)
-}
-
-// IsAttempt reports whether file, which ends at the log offset end, is from an incomplete restore of the pack of view.
-// Such a segment has the pack's range, including the batches that could not be restored.
-func IsAttempt(view extent.View, file segment.Segment, end uint64) bool {
-	return !file.IsPack() && file.Start == view.Start && end == view.End && file.Generation() > view.Segment.Generation()
 }
 
 // scanCopy calls visit for each span of g that starts in r. It fails if bytes could not be read.

@@ -150,9 +150,12 @@ func (s *Service) MoveSegment(e *extent.Extent, target *disk.Disk) error {
 	return err
 }
 
-// MarkAttemptUnverified makes the next Restore of view's pack read all of its Damaged batches. The only
+// MarkAttemptUnverified makes the next Restore of view's pack read all of its Damaged batches, and its supplement scan them. The only
 // intact local copy of some is in the segment of an incomplete restore, which is no extent.
 func (s *Service) MarkAttemptUnverified(view extent.View) {
+	if len(s.findSupplement(view).files) > 0 {
+		s.staleSupplements.Store(view.Segment.PackID(), true)
+	}
 	if !view.HasIncompleteAttempt() {
 		return
 	}

@@ -4,13 +4,14 @@
 //
 // Each operation locks its extents, makes the new bytes durable, commits them in extent.Table, and only then gives the old files to reclaim.Reclaimer.
 //
-// Lock order: an entry of Service.incomingPacks, the locks of an extent and of its log, Service.mutex, the mutex of extent.Table.
+// Lock order: Service.supplementLock, an entry of Service.incomingPacks, the locks of an extent and of its log, Service.mutex, the mutex of extent.Table.
 // Service.mutex is never held during I/O.
 package restore
 
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -50,6 +51,11 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	config Config
+
+	// supplements is copied on write. supplementLock is held for a scan. staleSupplements has the pack.ID of each one that needs another.
+	supplements      atomic.Pointer[[]*supplement]
+	supplementLock   platform.Lock
+	staleSupplements sync.Map
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

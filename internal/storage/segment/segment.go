@@ -198,7 +198,12 @@ func (g Segment) FindEnd() (uint64, error) {
 	if disk.IsAbsent(err) {
 		return g.Start, nil
 	}
-	return cmp.Or(g.PackEnd, g.Start+uint64(stamp.SizeBytes)), err
+	return g.ComputeEnd(stamp), err
+}
+
+// ComputeEnd returns the log offset at which the file ends while it has stamp.
+func (g Segment) ComputeEnd(stamp filesystem.Stamp) uint64 {
+	return cmp.Or(g.PackEnd, g.Start+uint64(stamp.SizeBytes))
 }
 
 // MeasureStoredEnd returns the log offset at which a file ends, and its stamp. That offset is the start of a pack that is shorter than its header states.
