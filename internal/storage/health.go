@@ -39,6 +39,8 @@ type Health struct {
 	// RemovedExtentCount increases whenever a catalog rebuild shrinks LogState.Indexed, even briefly.
 	RemovedExtentCount uint64
 
+	// hasStalledLog is true while an operation hangs on the last usable log disk.
+	hasStalledLog bool
 	// hasArchive is true if archive disks are configured. archiveHeadroomBytes is the most that one of them takes.
 	hasArchive                             bool
 	archiveHeadroomBytes, logHeadroomBytes uint64
@@ -78,11 +80,24 @@ func (s *Store) Health() Health {
 		HasAllDisks: state.HasAllDisks, IsCatalogReady: state.IsCatalogReady, HasUninstalledPack: state.HasUninstalledPack, RemovedExtentCount: state.RemovedExtentCount,
 		IsFull: space.IsFull, IngestLimit: space.IngestLimit, ArchiveJobCount: space.JobCount, ArchivedBytes: s.archiver.ArchivedBytes(),
 		HasForwardSpace: s.disks.HasForwardSpace(), ReusedSegmentCount: s.writer.ReusedSegmentCount(), ChecksumErrors: s.checksumErrors.Load(),
-		hasArchive: s.disks.HasArchive(), archiveHeadroomBytes: s.disks.MeasureArchiveHeadroom(),
+		hasStalledLog: state.HasOnlyStalledLogDisks, hasArchive: s.disks.HasArchive(), archiveHeadroomBytes: s.disks.MeasureArchiveHeadroom(),
 	}
 	health.logHeadroomBytes, _ = s.disks.MeasureLogSpace()
 	health.marginBytes = 2 * (cmp.Or(s.config.ReserveBytes, defaultReserveBytes) + s.config.SegmentBytes)
 	return health
+}
+
+// FindFault returns protocol.Heartbeat.StorageFault for health, a result of Health. It does no I/O.
+func (s *Store) FindFault(health *Health, isSpaceLow bool) string {
+	switch {
+	case health.hasStalledLog:
+		return "has a hung log disk"
+	case s.archiver.IsLogCrowded():
+		return "has log disks that are full of other files"
+	case health.hasArchive && !protocol.HasWorkingArchiveDisk(health.Disks) && (isSpaceLow || health.IsFull || health.IsExhausted):
+		return "has no working archive disk, and its log disks are full"
+	}
+	return ""
 }
 
 // UnarchivedBytes returns the committed bytes that wait for a pack. It does no I/O, and

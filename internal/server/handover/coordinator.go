@@ -142,6 +142,17 @@ func isStoredByAll(projection *cluster.Projection, members []*protocol.Heartbeat
 	return storedCount == len(projection.Members)
 }
 
+// isDueForRemoval reports whether two other members do without member, whose fault then is no reason for a handover, which is permanent.
+func isDueForRemoval(member *protocol.Heartbeat, members []*protocol.Heartbeat) bool {
+	healthyCount := 0
+	for _, other := range members {
+		if member.IsImpairedBeside(other) {
+			healthyCount++
+		}
+	}
+	return healthyCount >= 2
+}
+
 // observeNeed needs the mutex.
 func (c *Coordinator) observeNeed(snapshot *topology.Snapshot, members []*protocol.Heartbeat, now time.Time) {
 	isMapNew := snapshot.Map != c.checkedMap
@@ -152,7 +163,7 @@ func (c *Coordinator) observeNeed(snapshot *topology.Snapshot, members []*protoc
 	current := needNone
 	for _, member := range members {
 		switch {
-		case !c.ownsSlots:
+		case !c.ownsSlots, isDueForRemoval(member, members):
 		case member.Space == protocol.SpaceExhausted || snapshot.Chain.IsClosed():
 			current = needBlocking
 		case member.Space == protocol.SpaceFull:

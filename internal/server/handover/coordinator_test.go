@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -37,6 +38,26 @@ func (f *fixture) advanceFor(c *Coordinator, own protocol.Heartbeat, duration ti
 		progress = c.Advance(f.view, &own)
 	}
 	return progress
+}
+
+func TestFaultOfOneMemberIsNoReasonForAHandover(t *testing.T) {
+	faulty := protocol.Heartbeat{Space: protocol.SpaceFull, StorageFault: "has no working archive disk"}
+	for _, testCase := range []struct {
+		name     string
+		others   []*protocol.Heartbeat
+		expected need
+	}{
+		{"two healthy members", []*protocol.Heartbeat{{}, {}}, needNone},
+		{"one healthy member", []*protocol.Heartbeat{{}}, needUrgent},
+		{"another with the fault", []*protocol.Heartbeat{{}, new(faulty)}, needUrgent},
+		{"another that is nearly full", []*protocol.Heartbeat{{}, {IsSpaceLow: true}}, needEarly},
+	} {
+		c := &Coordinator{ownsSlots: true}
+		c.observeNeed(&topology.Snapshot{Chain: &cluster.Chain{Weight: 1}}, append(testCase.others, &faulty), time.Time{})
+		if c.need != testCase.expected {
+			t.Errorf("%s: need = %v, expected %v", testCase.name, c.need, testCase.expected)
+		}
+	}
 }
 
 func TestCoordinatorPlansAHandover(t *testing.T) {

@@ -54,6 +54,7 @@ type Store interface {
 	Health() storage.Health
 	UnarchivedBytes() *uint64
 	SegmentBytes() uint64
+	FindFault(health *storage.Health, isSpaceLow bool) string
 	HasSlowLogDisk() bool
 	Probe() error
 	StartProbes()

@@ -84,6 +84,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	m.ownIngestLimit.Store(health.IngestLimit)
 	heartbeat.MapFormat = cluster.LatestFormat
 	heartbeat.IsSpaceLow = handover.IsSpaceLow(health.Disks)
+	heartbeat.StorageFault = m.Store.FindFault(&health, heartbeat.IsSpaceLow)
 	if health.IsExhausted {
 		heartbeat.Space = protocol.SpaceExhausted
 		heartbeat.HasForwardSpace = health.HasForwardSpace
@@ -143,7 +144,7 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 func hasStateChanged(previous, next *protocol.Heartbeat) bool {
 	return previous.Incarnation != next.Incarnation || previous.Epoch != next.Epoch || previous.HasFailed != next.HasFailed ||
 		previous.IsServing != next.IsServing || previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches) ||
-		previous.ChangeReason != next.ChangeReason || previous.CPUAvailability != next.CPUAvailability
+		previous.ChangeReason != next.ChangeReason || previous.CPUAvailability != next.CPUAvailability || previous.StorageFault != next.StorageFault
 }
 
 // runHeartbeats watches one peer until it leaves the cluster map or Runtime stops.

@@ -62,6 +62,8 @@ type fakeStore struct {
 func (*fakeStore) UnarchivedBytes() *uint64 { return nil }
 func (*fakeStore) SegmentBytes() uint64     { return 1 }
 
+func (*fakeStore) FindFault(*storage.Health, bool) string { return "" }
+
 func (s *fakeStore) Health() storage.Health                              { return s.health }
 func (s *fakeStore) IsDamageProven(cluster.EpochID, rangeset.Range) bool { return s.isDamageProven }
 func (*fakeStore) StartProbes()                                          {}

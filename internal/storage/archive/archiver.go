@@ -82,6 +82,8 @@ type Archiver struct {
 	retryTimes       map[logOffset]time.Time
 	// progressTime is the latest time at which a job succeeded or the log disks had space.
 	progressTime time.Time
+	// crowdedSince is zero unless each call of IsLogCrowded since then has found too little space.
+	crowdedSince time.Time
 	// recentDisks took the latest jobs, in that order.
 	recentDisks []*disk.Disk
 }

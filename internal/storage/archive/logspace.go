@@ -17,6 +17,8 @@ const (
 	maxSpaceHorizon = time.Minute
 	// A log disk that stays full for fullLogTimeout without a job holds something that the archiver cannot move.
 	fullLogTimeout = 5 * time.Second
+	// The space of a replaced segment returns within crowdedLogTimeout.
+	crowdedLogTimeout = time.Second
 	// assumedJobRate is the speed of a job, in bytes per second, before it has shown its own.
 	assumedJobRate = 150e6
 	// livePackCount packs of log space hold what a chain appends at its peak load until the first of them is archived.
@@ -70,6 +72,40 @@ func (a *Archiver) MeasureSpace(areLogDisksFull bool) (space Space) {
 	return space
 }
 
+// IsLogCrowded reports whether the log disks would stay full even without any segment, so that archiving cannot help. It does no I/O.
+func (a *Archiver) IsLogCrowded() bool {
+	if !a.isRunning.Load() {
+		return false
+	}
+	isCrowded := a.isLogFull() && a.hasArchiveSpace()
+	if isCrowded {
+		headroomBytes, _ := a.Disks.MeasureLogSpace()
+		isCrowded = headroomBytes+a.sumMovableBytes() < a.computeMinHeadroom()
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case !isCrowded || len(a.misplacedPacks) > 0:
+		a.crowdedSince = time.Time{}
+		return false
+	case a.crowdedSince.IsZero():
+		a.crowdedSince = a.Runtime.Now()
+	}
+	return a.Runtime.Now().Sub(a.crowdedSince).Abs() >= crowdedLogTimeout
+}
+
+// sumMovableBytes returns the size of the segments on the log disks.
+func (a *Archiver) sumMovableBytes() (sizeBytes uint64) {
+	for _, log := range a.listUnarchivedLogs() {
+		for view := range a.Extents.Iterate(log.id, log.ranges...) {
+			if !view.Segment.Disk.IsArchive {
+				sizeBytes += view.Length()
+			}
+		}
+	}
+	return sizeBytes
+}
+
 func (job *archiveJob) estimateRemainingTime(now time.Time) time.Duration {
 	// One second at the assumed rate steadies the estimate of a job that has just started.
 	rate := (float64(job.doneBytes) + assumedJobRate) / (now.Sub(job.startTime).Abs().Seconds() + 1)
@@ -86,8 +122,10 @@ func (a *Archiver) isLogSpaceLow() bool {
 // isLogFull reports whether less than an eighth of a segment fits on the log disks.
 func (a *Archiver) isLogFull() bool {
 	headroomBytes, _ := a.Disks.MeasureLogSpace()
-	return headroomBytes < a.SegmentBytes/8
+	return headroomBytes < a.computeMinHeadroom()
 }
+
+func (a *Archiver) computeMinHeadroom() uint64 { return a.SegmentBytes / 8 }
 
 // isArchivingUrgent reports whether appends could fill the log disks during a job that gets only its normal
 // share of a disk. At the full share, a chain's peak load adds one pack during a job.

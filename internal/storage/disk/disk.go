@@ -153,6 +153,8 @@ type Health struct {
 	Disks                                          []protocol.DiskStatus
 	IsFull, IsExhausted, HasAllDisks, LacksLogDisk bool
 	PathsWithoutInodes                             []string
+	// HasOnlyStalledLogDisks is true while an operation hangs on the last usable log disk, which stays in use.
+	HasOnlyStalledLogDisks bool
 }
 
 // Health does no I/O.
@@ -162,6 +164,7 @@ func (s *Set) Health() Health {
 	hasLogDisk := slices.ContainsFunc(s.disks, (*Disk).isUsableLogDisk)
 	hasFailedLogDisk := slices.ContainsFunc(s.disks, func(d *Disk) bool { return !d.IsArchive && !d.isLost && d.hasOwnFailure() })
 	health := Health{IsExhausted: s.isExhausted(), IsFull: hasLogDisk, HasAllDisks: s.hasAllDisks(), LacksLogDisk: !hasLogDisk}
+	health.HasOnlyStalledLogDisks = hasLogDisk && !slices.ContainsFunc(s.disks, func(d *Disk) bool { return d.isUsableLogDisk() && !d.isStalled() })
 	for _, d := range s.disks {
 		// A listed disk that is not read must not count as one without bytes.
 		health.HasAllDisks = health.HasAllDisks && !d.isSavingLoss

@@ -51,6 +51,14 @@ func (q *Queue) RunRead(call, discard func()) error {
 	return q.runPending(&pendingCall{isRead: true}, call, discard)
 }
 
+// WatchRead runs read on the caller's task. TickCalls counts it as a RunRead, unless it counts the single calls of read because of Detach.
+func (q *Queue) WatchRead(read func()) {
+	if pending := (&pendingCall{isRead: true, signal: q.runtime.NewSignal()}); !q.detachesCalls.Load() && q.addCall(pending) {
+		defer q.finishCall(pending)
+	}
+	read()
+}
+
 func (q *Queue) runPending(pending *pendingCall, call, discard func()) error {
 	if !q.detachesCalls.Load() {
 		call()

@@ -101,6 +101,11 @@ func (t *Table) Verify(view View, r rangeset.Range) (next uint64, err error) {
 	if view.Segment.Disk.IsArchive && view.IsReadable && view.Requester.Class == diskqueue.Live {
 		return t.verifyUnlessHung(view, r)
 	}
+	if view.IsReadable && view.Requester.Class == diskqueue.Live && !view.Segment.IsPack() {
+		// The queue notices no hang of this class.
+		view.Segment.Disk.Queue.WatchRead(func() { next, err = t.VerifyBatches(view, r) })
+		return next, err
+	}
 	return t.VerifyBatches(view, r)
 }
 

@@ -66,6 +66,8 @@ type Heartbeat struct {
 	HasFailed bool `json:"has_failed,omitempty"`
 	// IsLogUnwritable is true if every log disk has failed, and so has the last test write. The server can still report to a seal.
 	IsLogUnwritable bool `json:"is_log_unwritable,omitempty"`
+	// StorageFault, unless empty, says why the server's disks would refuse or delay requests that a healthy member serves.
+	StorageFault string `json:"storage_fault,omitempty"`
 	// CertificateID identifies the certificate that new connections get, and CertificateError
 	// says why the server itself finds it unusable. Both are empty without TLS.
 	CertificateID    string `json:"certificate_id,omitempty"`
@@ -88,6 +90,11 @@ type Heartbeat struct {
 	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
 	// CountsFailedDisks is the negation of HasAllDisks. Only v0.5 reads it, and ignores MissingBytes unless either is true.
 	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
+}
+
+// IsImpairedBeside reports whether only h has a StorageFault, and other has space unless h has too.
+func (h *Heartbeat) IsImpairedBeside(other *Heartbeat) bool {
+	return h.StorageFault != "" && other.StorageFault == "" && (other.Space == SpaceAvailable || h.Space == SpaceAvailable)
 }
 
 // ConfirmResponse answers a read confirmation for one epoch. The tail answers a read
