@@ -17,7 +17,7 @@ import (
 func (m *machine) verifyReplica() (total protocol.VerifyResponse) {
 	for request := (protocol.VerifyRequest{Disks: map[string]protocol.DiskCursor{}}); !total.IsDone; {
 		step := m.script.sendJSON(m, protocol.TypeVerify, request).expectVerification(m.script)
-		request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks}
+		request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks, FirstStep: step.FirstStep}
 		total.IsDone = step.IsDone
 		total.CheckedBytes += step.CheckedBytes
 		total.DamagedBytes += step.DamagedBytes

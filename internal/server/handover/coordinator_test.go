@@ -7,8 +7,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )

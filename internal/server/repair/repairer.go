@@ -26,9 +26,10 @@ const (
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	Config
-	pacer    *pacer
-	speed    speedMeter
-	coverage epoch.CoverageCache
+	pacer       *pacer
+	speed       speedMeter
+	coverage    epoch.CoverageCache
+	verifySteps sharedSteps
 	// deficit is the result of the last MeasureDeficit.
 	deficit                      atomic.Pointer[Deficit]
 	repairedBytes, scrubbedBytes atomic.Uint64

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 // Verify continues a verification for about verifyDuration. It first reads all disks at once,
 // as fast as their schedulers allow, and then repairs whatever is not held, in log order.
 func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyResponse, error) {
-	response := protocol.VerifyResponse{Next: request.Cursor}
+	response := protocol.VerifyResponse{Next: request.Cursor, FirstStep: cmp.Or(request.FirstStep, r.verifySteps.findNextNumber())}
 	if err := checkAlignment(request); err != nil {
 		return response, err
 	}
@@ -65,7 +66,9 @@ func (r *Repairer) readDisks(cursors map[string]protocol.DiskCursor, response *p
 		total := &totals[index]
 		for total.Next = cursors[ids[index]]; !total.Next.IsDone && errs[index] == nil && hasTime(); {
 			var step storage.ScrubResult
-			step, errs[index] = r.checkDisk(ids[index], total.Next, stepBytes)
+			step, errs[index] = r.verifySteps.runStep(r.Runtime, stepKey{ids[index], total.Next}, response.FirstStep, func() (storage.ScrubResult, error) {
+				return r.checkDisk(ids[index], total.Next, stepBytes)
+			})
 			total.Next = step.Next
 			total.CheckedBytes += step.CheckedBytes
 			total.DamagedBytes += step.DamagedBytes

@@ -126,6 +126,11 @@ func (d *Disk) HasMainReserve() bool {
 	return d.evaluate(func(d *Disk) bool { return d.hasMainReserve })
 }
 
+// HasAvailableBytes reports whether d has sizeBytes of free space, including its margin.
+func (d *Disk) HasAvailableBytes(sizeBytes uint64) bool {
+	return d.evaluate(func(d *Disk) bool { return d.space.AvailableBytes >= sizeBytes })
+}
+
 func (d *Disk) evaluate(predicate func(*Disk) bool) bool {
 	d.set.mutex.Lock()
 	defer d.set.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -28,6 +29,8 @@ type unusedSegment struct {
 
 // hasNoIntactBatch reports whether r is readable, and no intact batch starts in it.
 func (u *unusedSegment) hasNoIntactBatch(r rangeset.Range) bool {
+	// A truncated file can end inside a block, but a direct read cannot.
+	r.End = (r.End + batch.Alignment - 1) / batch.Alignment * batch.Alignment
 	scanner := segment.NewScanner(segment.Slice{Range: r, Segment: u.Segment, IsReadable: true, Requester: diskqueue.Requester{Class: diskqueue.Archive}})
 	defer scanner.Close()
 	for span := range scanner.ScanRange(r) {

@@ -19,9 +19,17 @@ var errNeedsNewFile = errors.New("the damage cannot be repaired in place")
 // A torn write can destroy a whole block, so a block is written only if it is wrong and another
 // file has its whole batch. Read errors, truncation and a lost index call for a new file.
 func (r *restorer) overwriteDamage(damage rangeset.Set) (remaining rangeset.Set, err error) {
+	if r.scanner.Err != nil {
+		return nil, errNeedsNewFile
+	}
+	return r.overwriteWith(func(file filesystem.File) (rangeset.Set, error) { return r.overwriteBatches(file, damage) })
+}
+
+// overwriteWith clears the damage of the batches that write returns, once they are synced and read back.
+func (r *restorer) overwriteWith(write func(filesystem.File) (rangeset.Set, error)) (remaining rangeset.Set, err error) {
 	s := r.service
 	e := r.view.Extent
-	if !r.mayKeepFile() || r.view.Segment.IsPack() || r.scanner.Err != nil {
+	if !r.mayKeepFile() || r.view.Segment.IsPack() {
 		return nil, errNeedsNewFile
 	}
 	// A concurrent trim would otherwise truncate the repaired batches of an older version of the segment.
@@ -37,7 +45,7 @@ func (r *restorer) overwriteDamage(damage rangeset.Set) (remaining rangeset.Set,
 		return nil, err
 	}
 	defer file.Close()
-	repaired, err := r.overwriteBatches(file, damage)
+	repaired, err := write(file)
 	if err != nil {
 		return nil, err
 	}

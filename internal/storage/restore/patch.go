@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -79,14 +78,8 @@ func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
 	patched := buffer.Copy(stored.Bytes)
 	defer patched.Release()
 	copy(patched.Bytes[r.scanner.Patch.Start-batchRange.Start:], r.scanner.Patch.Data)
-	selected := s.config.Disks.Select(batchRange.Length())
-	if selected == nil {
-		return disk.ErrNoSpace
-	}
-	backup := segment.New(s.config.Runtime, selected, target.Log, batchRange.Start, target.Generation()+1)
-	if err := writeSegmentFile(class, backup, func(file filesystem.File) error {
-		return selected.WriteRanges(class, file, patched, 0, rangeset.Set{{End: batchRange.Length()}})
-	}); err != nil {
+	backup, err := r.writeBackup(batchRange, patched)
+	if err != nil {
 		return err
 	}
 	// Unsynced blocks read as intact after a restart, so the catalog records the damage first.
@@ -115,7 +108,7 @@ func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
 	if !s.holdsBytes(r.view, batchRange, batchRange.Start, patched.Bytes) {
 		return errNeedsNewFile
 	}
-	s.config.Reclaimer.RemoveSegment(segment.Slice{Range: batchRange, Segment: backup})
+	s.config.Reclaimer.RemoveSegment(backup)
 	if repaired := (rangeset.Set{batchRange}); r.readsBackIntact(repaired) {
 		s.config.Extents.ClearDamage(r.view.Extent, repaired)
 	}

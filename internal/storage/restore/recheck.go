@@ -19,11 +19,15 @@ import (
 // recheckInterval separates the scans of an extent that clear no damage, since repair retries every second.
 const recheckInterval = 10 * time.Second
 
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, disk.ErrNoSpace) || filesystem.IsNoSpace(err)
+}
+
 // clearIntactBatches follows a restore that failed with cause. If that is a lack of space, it makes the batches in
 // damage held that are intact on the device. It reports whether that has left no damage in the extent.
 func (r *restorer) clearIntactBatches(damage rangeset.Set, cause error) (isRepaired bool) {
 	s, e := r.service, r.view.Extent
-	if r.view.IsPack || !errors.Is(cause, disk.ErrNoSpace) && !filesystem.IsNoSpace(cause) {
+	if r.view.IsPack || !isOutOfSpace(cause) {
 		return false
 	}
 	now := s.config.Runtime.Now()

@@ -79,6 +79,12 @@ func (s *Service) Restore(class diskqueue.Class, log cluster.EpochID, damaged ra
 		if remaining, err = r.overwriteDamage(damage); err != nil {
 			remaining, err = r.replaceFile()
 		}
+		if isOutOfSpace(err) {
+			// The error stays while there is damage that a new file might repair.
+			if rest, overwriteErr := r.overwriteOnFullDisk(damage); overwriteErr == nil && len(rest) == 0 {
+				return nil
+			}
+		}
 		if err != nil && !r.clearIntactBatches(damage, err) {
 			return fmt.Errorf("restore range %v of log %v: %w", view.Range, log, err)
 		}

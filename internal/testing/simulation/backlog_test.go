@@ -15,9 +15,6 @@ var runsOpenBugs = flag.Bool("open-bugs", false, "also run the scenarios that te
 // newHardDiskProfile returns one chain with small files, whose only fault is inject. That must last for the whole fault phase.
 func newHardDiskProfile(t *testing.T, inject func(*simulation, *machine)) profile {
 	t.Helper()
-	if !*runsOpenBugs {
-		t.Skip("the bug is open, so this test is expected to fail: pass -open-bugs")
-	}
 	p := profile{
 		chainCount: 1, diskCount: 1, clientCount: 4, segmentBytes: 16 << 10, packBytes: 16 << 10, cacheBytes: 4 << 10,
 		clientTimeout: 30 * time.Second, maxNetworkLatency: time.Millisecond, maxDiskLatency: 100 * time.Microsecond, maxTaskDelay: 10 * time.Millisecond,
@@ -28,7 +25,6 @@ func newHardDiskProfile(t *testing.T, inject func(*simulation, *machine)) profil
 	return p
 }
 
-// The bug is seed-6.
 func TestConcurrentVerificationsOfAHardDiskEndInTime(t *testing.T) {
 	const verificationCount = 30
 	p := newHardDiskProfile(t, func(s *simulation, _ *machine) {
@@ -46,6 +42,9 @@ func TestConcurrentVerificationsOfAHardDiskEndInTime(t *testing.T) {
 
 // The bug is seed-7.
 func TestBacklogOnHardLogDisksDrainsInTime(t *testing.T) {
+	if !*runsOpenBugs {
+		t.Skip("the bug is open, so this test is expected to fail: pass -open-bugs")
+	}
 	const operationCount = 1200
 	p := newHardDiskProfile(t, func(s *simulation, _ *machine) {
 		s.holdFor(s.profile.faultDuration - 5*time.Second)
