@@ -49,6 +49,7 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 	s.disks.WatchMissing()
 	// Nothing counts as a copy before this step, so the file checks precede it.
 	s.catalog.FinishRecovery(handle)
+	s.loadSupplements()
 }
 
 // markRecovered starts the background work that recovery has deferred. The mutex keeps a disk from becoming unread meanwhile.

@@ -9,7 +9,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
 // These methods add the supplements of damaged packs to those of the store's parts.
@@ -26,12 +28,32 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	return err
 }
 
-// CheckReadable is restore.Service.CheckReadable with a current supplement.
+// CheckReadable is restore.Service.CheckReadable that also fails if another file may have unknown names of a partial pack at r.Start.
 func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 	if err := s.UpdateSupplement(log, r.Start, s.retainSupplementNames); err != nil {
 		return err
 	}
 	return s.Service.CheckReadable(log, r)
+}
+
+// ReceivePackBesideSegments is that of restore.Service, and then indexes the replaced segments.
+func (s *Store) ReceivePackBesideSegments(id pack.ID, fetch FetchPack) error {
+	err := s.Service.ReceivePackBesideSegments(id, fetch)
+	if _, isInstalled := s.extents.FindPack(id); !isInstalled {
+		return err
+	}
+	return s.UpdateSupplement(id.Log, id.Start, s.retainSupplementNames)
+}
+
+// loadSupplements ends recovery. A waived partial pack would otherwise report as lost what its supplement has.
+func (s *Store) loadSupplements() {
+	for _, log := range slices.SortedFunc(slices.Values(s.extents.ListLogs()), extent.CompareLogs) {
+		for _, partial := range s.State(log).PartialPacks {
+			if err := s.UpdateSupplement(log, partial.Start, s.retainSupplementNames); err != nil {
+				s.logger.Warn("indexing the segments beside a partial pack failed", "log", log, "range", partial.Range, "error", err)
+			}
+		}
+	}
 }
 
 // retainSupplementNames keeps every waiver from applying to the names and keys that only supplement has.

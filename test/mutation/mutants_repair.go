@@ -56,7 +56,7 @@ var _ = registerMutants([]mutant{
 	{"R17", "A lost header marks the intact batches of a scanned pack", nameScript("TestR17IntactBatchesOfAPackWithoutAHeaderStayHeld"), []edit{
 		{"storage/extent/filecheck.go", "scanErr = t.markInvalidBatches(view, view.End)", "t.MarkDamaged(view, view.Range)"},
 	}},
-	{"R14", "A loss is listed although a partial pack hides an intact segment", nameScript("TestR14LossIsNotListedWhileAPartialPackHidesAnIntactSegment"), []edit{
-		{"storage/restore/copies.go", "if isHidden && ", "if false && isHidden && "},
+	{"R14", "A waiver covers a name that only a segment under a partial pack has", nameScript("TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad"), []edit{
+		{"storage/supplement.go", "UpdateRetainedNames(supplement.Log, names)", "UpdateRetainedNames(supplement.Log, names[:0])"},
 	}},
 })

@@ -68,7 +68,7 @@ func (s *script) expectRestoredRecords(p truncatedPack) {
 func TestRestoredSegmentUnderATruncatedPackIsRead(t *testing.T) {
 	t.Parallel()
 	for _, losesCatalogs := range []bool{false, true} {
-		runScript(t, func(s *script) {
+		runScriptWithSeeds(t, 0, 4, func(s *script) {
 			p := s.truncatePackEverywhere(losesCatalogs)
 			s.restoreSegmentsUnder(p)
 			s.sendRead(p.saved).expectData(p.keyed.payload)
@@ -88,7 +88,7 @@ func TestRestoredSegmentUnderATruncatedPackIsRead(t *testing.T) {
 
 func TestR14SegmentThatIsRestoredUnderAPartialPackEndsItsWaiver(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithSeeds(t, 0, 4, func(s *script) {
 		p := s.truncatePackEverywhere(true)
 		s.declareCommonLosses(p.epoch, true)
 		s.expectAbsence("saved", true)
@@ -104,7 +104,7 @@ func TestR14SegmentThatIsRestoredUnderAPartialPackEndsItsWaiver(t *testing.T) {
 
 func TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptWithSeeds(t, 0, 4, func(s *script) {
 		p := s.truncatePackEverywhere(true)
 		s.restoreSegmentsUnder(p)
 		s.declareCommonLosses(p.epoch, true)
@@ -125,7 +125,7 @@ func TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad(t *testing.T)
 func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
 	t.Parallel()
 	for _, losesMetadata := range []bool{true, false} {
-		runScript(t, func(s *script) {
+		runScriptWithSeeds(t, 0, 4, func(s *script) {
 			s.addArchiveDisks(testPackBytes, s.machines...)
 			epoch := s.readLatestProjection().Epoch
 			var receipt protocol.Receipt
@@ -155,41 +155,79 @@ func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
 	}
 }
 
-// The block with the lost index also has the end of the previous blob, whose batch only the server without a pack holds.
-func TestR14PackThatOnlyAPeersSegmentCompletesCountsAsACopy(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		s.addArchiveDisks(testPackBytes, s.b, s.c)
-		epoch := s.readLatestProjection().Epoch
-		var writes []write
-		var receipts []protocol.Receipt
-		for number, prefix := range []string{"a", "b"} {
-			w := s.newAppend(formatMarker(number) + strings.Repeat(".", sharedBlobBytes))
-			w.Name = prefix
-			writes, receipts = append(writes, w), append(receipts, s.sendWrite(w).expectReceipt())
-			s.sleep(settleDuration)
-		}
-		s.archiveEverything()
-		s.killAll()
-		for _, m := range []*machine{s.b, s.c} {
-			for _, path := range slices.Concat(m.listLogFiles(epoch, ".log"), m.listLogFiles(epoch, ".idx")) {
-				m.disks.Delete(path)
-			}
-			path, offset := m.findPayload(formatMarker(1))
-			m.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes, make([]byte, pack.BlockBytes))
-		}
-		path, offset := s.a.findBatchHeader(1)
-		s.a.disks.Truncate(path, offset)
-		for _, path := range s.a.listLogFiles(epoch, ".idx") {
-			s.a.disks.Delete(path)
-		}
-		s.a.deleteCatalog()
-		s.startMembers(s.machines...)
-		s.declareCommonLosses(epoch, false)
-		s.expectNoFurtherRepair()
+// mixedLoss is a batch that a has lost with the end of its segment, and b and c with a part of their pack.
+type mixedLoss struct {
+	epoch    uint64
+	writes   []write
+	receipts []protocol.Receipt
+}
 
-		s.replaceServer(s.a)
-		s.sendRead(receipts[0]).expectData(writes[0].payload)
-		s.sendRead(receipts[1]).expectError(protocol.DataLost)
+func (s *script) loseBatchInASegmentAndInPacks(damagePack func(m *machine, path string, offset int64)) (loss mixedLoss) {
+	s.addArchiveDisks(testPackBytes, s.b, s.c)
+	loss.epoch = s.readLatestProjection().Epoch
+	s.sendObjectWrite("saved", "the content").expectReceipt()
+	for number, prefix := range []string{"a", "b"} {
+		w := s.newAppend(formatMarker(number) + strings.Repeat(".", sharedBlobBytes))
+		w.Name = prefix
+		loss.writes, loss.receipts = append(loss.writes, w), append(loss.receipts, s.sendWrite(w).expectReceipt())
+		s.sleep(settleDuration)
+	}
+	s.archiveEverything()
+	s.killAll()
+	for _, m := range []*machine{s.b, s.c} {
+		for _, path := range slices.Concat(m.listLogFiles(loss.epoch, ".log"), m.listLogFiles(loss.epoch, ".idx")) {
+			m.disks.Delete(path)
+		}
+		path, offset := m.findPayload(formatMarker(1))
+		damagePack(m, path, offset/pack.BlockBytes*pack.BlockBytes)
+	}
+	s.a.disks.Truncate(s.a.findBatchHeader(1))
+	for _, path := range s.a.listLogFiles(loss.epoch, ".idx") {
+		s.a.disks.Delete(path)
+	}
+	s.a.deleteCatalog()
+	s.startMembers(s.machines...)
+	return loss
+}
+
+// The block with the lost index also has the end of the previous blob, whose batch only a holds. Only the packs have the end of the lost blob.
+func TestR14PacksAndSegmentsWithALostBatchCompleteEachOther(t *testing.T) {
+	t.Parallel()
+	for replacedIndex := range 2 {
+		runScriptWithSeeds(t, 0, 4, func(s *script) {
+			loss := s.loseBatchInASegmentAndInPacks(func(m *machine, path string, offset int64) {
+				m.disks.Overwrite(path, offset, make([]byte, pack.BlockBytes))
+			})
+			s.declareCommonLosses(loss.epoch, false)
+			s.expectNoFurtherRepair()
+			for _, m := range [][]*machine{{s.a}, {s.b, s.c}}[replacedIndex] {
+				s.replaceServer(m)
+			}
+			s.sendRead(loss.receipts[0]).expectData(loss.writes[0].payload)
+			s.sendRead(loss.receipts[1]).expectError(protocol.DataLost)
+			remains := loss.receipts[1]
+			remains.Offset, remains.Length = remains.Offset+pack.BlockBytes, 1
+			s.sendRead(remains).expectData(".")
+		})
+	}
+}
+
+func TestR14ServersWithSegmentsAndWithAPartialPackAgreeOnAWaiver(t *testing.T) {
+	t.Parallel()
+	runScriptWithSeeds(t, 0, 6, func(s *script) {
+		loss := s.loseBatchInASegmentAndInPacks(func(m *machine, path string, offset int64) {
+			m.disks.Truncate(path, offset)
+			m.deleteCatalog()
+		})
+		s.declareCommonLosses(loss.epoch, true)
+		for _, members := range [][]*machine{{s.a, s.b, s.c}, {s.b, s.c, s.a}} {
+			s.restartAll()
+			s.reorderMembers(members...)
+			s.sendRead(loss.receipts[0]).expectData(loss.writes[0].payload)
+			s.sendObjectRead("saved").expectReply()
+			s.waitForFinalSeals()
+			s.sendRead(loss.receipts[1]).expectError(protocol.DataLost)
+			s.expectAbsence("other", true)
+		}
 	})
 }

@@ -44,7 +44,7 @@ func TestRecordsOutsideTheLostBlockOfAnIndexAreFound(t *testing.T) {
 	const blobCount = 200
 	// The index has three blocks. The first has the name of the file, and the last also has payloads.
 	for _, lostBlock := range []int64{0, 1} {
-		runScript(t, func(s *script) {
+		runScriptWithSeeds(t, 0, 2, func(s *script) {
 			s.addArchiveDisks(4*testPackBytes, s.machines...)
 			epoch := s.readLatestProjection().Epoch
 			var writes []write

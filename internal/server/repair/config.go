@@ -100,6 +100,7 @@ type Salvager interface {
 	DiscardUnrestorableIndexes(log cluster.EpochID, committed storage.CommittedLength)
 	CreatePlaceholders(log cluster.EpochID, salvaged rangeset.Set) error
 	UnpackDamaged(id pack.ID, lost rangeset.Set, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
+	ReceivePackBesideSegments(id pack.ID, fetch storage.FetchPack) error
 	ListUnrepairedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error

@@ -299,6 +299,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	for _, gap := range a.listGaps(partial.Subtract(held)) {
 		a.err = errors.Join(a.err, a.Salvager.SalvageGap(a.log, gap, a.newFetch(a.log, a.listSources(), mode), a.fetchRecords))
 	}
+	a.copyPacksOverGaps(a.listGaps(partial.Subtract(held)).Intersect(a.listExamined(result.examined)))
 	a.unpackPacks(a.listExamined(result.examined), mode)
 	a.repairDeclaredPacks()
 	a.err = errors.Join(a.err, a.copyRetainedNames())

@@ -32,6 +32,22 @@ func (a *salvageAttempt) repairDeclaredPacks() {
 	}
 }
 
+// copyPacksOverGaps copies the peers' packs that overlap gaps, which are declared lost, and of which no server has all metadata.
+// Only a pack's file has the intact blocks of such a batch, and only servers with the same pack agree on its loss.
+func (a *salvageAttempt) copyPacksOverGaps(gaps rangeset.Set) {
+	for _, source := range a.newPeerSources(a.peers) {
+		if gaps = a.listGaps(gaps); len(gaps) == 0 || a.err != nil {
+			return
+		}
+		response, _ := source.ListPacks(protocol.PackListRequest{Log: a.log, Ranges: gaps}) // The gaps then stay uncopied, so the attempt is repeated.
+		for _, location := range response.Packs {
+			id := pack.ID{Log: a.log, Range: location.Range}
+			fetcher := &packFetcher{Repairer: a.Repairer, id: id, sources: a.listPackSources(id), pacer: a.pacer}
+			a.err = errors.Join(a.err, a.Salvager.ReceivePackBesideSegments(id, fetcher.fetchCopies))
+		}
+	}
+}
+
 // listPackOwners returns the peers that may have the pack id.
 func (a *salvageAttempt) listPackOwners(id pack.ID) []*topology.Peer {
 	return slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {

@@ -61,6 +61,10 @@ func (f *fixture) FindCurrent(_ *epoch.View, search lookup.Search) (result looku
 
 func (f *fixture) ReadCached(*epoch.View, string, uint64, []byte) bool { return false }
 
+func (f *fixture) FindArchivedEnd(_ *epoch.View, _ string, bounds rangeset.Range) uint64 {
+	return bounds.Start
+}
+
 func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) (int, error) {
 	return 0, nil
 }

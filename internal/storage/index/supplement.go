@@ -25,7 +25,7 @@ type Supplement struct {
 
 // Add indexes next, unless it is Described already. It returns an estimate of the memory that this took.
 func (s *Supplement) Add(next *batch.Batch) (sizeBytes int) {
-	const builderBytes, runBytes = 1024, 512
+	const builderBytes = 1024
 	if s.Described.Contains(next.Range()) {
 		return 0
 	}
@@ -34,10 +34,10 @@ func (s *Supplement) Add(next *batch.Batch) (sizeBytes int) {
 		sizeBytes = builderBytes
 	}
 	builder := s.builders[len(s.builders)-1]
-	runCount := len(builder.runs)
+	sizeBytes -= builder.Size().MemoryBytes
 	builder.Add(next)
 	s.Described = s.Described.Add(next.Range())
-	return sizeBytes + len(next.Metadata()) + (len(builder.runs)-runCount)*runBytes
+	return sizeBytes + builder.Size().MemoryBytes
 }
 
 // visitEntries visits the records of the batches that overlap logRange.

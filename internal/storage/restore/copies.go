@@ -92,10 +92,9 @@ func (s *Service) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
 }
 
 // CheckReadable reads r again from every file. It fails if a disk or a byte cannot be read, since that may be intact.
-// It also fails if a Damaged batch in the segment at r.Start is intact, or if a segment has records of a partial pack there that its supplement lacks.
+// It also fails if a Damaged batch in the segment at r.Start is intact.
 func (s *Service) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 	view, _ := s.config.Extents.Find(log, r.Start) // Without an extent the view is empty.
-	described := s.findSupplement(view).Described
 	var intact rangeset.Range
 	err := s.VisitCopies(log, r, func(g segment.Segment) error {
 		// r may span many files, so each scan stops at the end of its own.
@@ -105,12 +104,6 @@ func (s *Service) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 		}
 		stored := rangeset.Range{Start: r.Start, End: min(r.End, end-end%batch.Alignment+batch.Alignment)}
 		return s.scanCopy(g, stored, func(found segment.Span) error {
-			// A waiver would make the names of a batch absent that no lookup finds.
-			isHidden := view.IsPartial && !g.IsPack() && !described.Contains(found.Range)
-			if isHidden && found.IsIntact && len(found.Batch.Entries) > 0 && view.Contains(found.Range) {
-				return fmt.Errorf("batch %v is intact there, but the pack %s hides it and has lost records: restore all segments of range %v, or move these segments away to give them up",
-					found.Range, view.Segment.Path(), view.Range)
-			}
 			if found.IsIntact && g == view.Segment && !view.IsPack && view.Contains(found.Range) && s.isDamaged(view, found.Range) {
 				intact = found.Range
 			}

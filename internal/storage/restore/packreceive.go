@@ -57,6 +57,19 @@ func (s *Service) CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bo
 // A block that no copy supplies leaves its batches Damaged, and is reported as an error.
 // The files that had a part of the range stay until reclamation has read the new one back.
 func (s *Service) ReceivePack(id pack.ID, fetch packfile.Fetch) error {
+	return s.receivePack(id, fetch, false)
+}
+
+// ReceivePackBesideSegments is ReceivePack for a pack with a declared loss, whose file has the only remains of a gap. It replaces the segments
+// of its range although it may lack some of their batches. Their files stay while it is damaged, and the caller updates its supplement.
+func (s *Service) ReceivePackBesideSegments(id pack.ID, fetch packfile.Fetch) error {
+	if headroomBytes, _ := s.config.Disks.MeasureLogSpace(); len(s.config.Disks.ListArchive(id.Length())) == 0 && id.Length() > headroomBytes/2 {
+		return disk.ErrNoSpace
+	}
+	return s.receivePack(id, fetch, true)
+}
+
+func (s *Service) receivePack(id pack.ID, fetch packfile.Fetch, mayOverlap bool) error {
 	incoming := s.beginIncoming(id)
 	if incoming == nil {
 		return nil
@@ -71,7 +84,7 @@ func (s *Service) ReceivePack(id pack.ID, fetch packfile.Fetch) error {
 			return nil
 		}
 	}
-	writer, header, err := s.prepareReception(incoming, fetch)
+	writer, header, err := s.prepareReception(incoming, fetch, mayOverlap)
 	if err != nil {
 		s.endIncoming(incoming)
 		return err
@@ -88,7 +101,7 @@ func (s *Service) ReceivePack(id pack.ID, fetch packfile.Fetch) error {
 		damaged := writer.ListDamagedBatches(header)
 		// A batch that is stored in the range meanwhile must not cost the transfer.
 		for attemptCount := 1; ; attemptCount++ {
-			err := s.installReceivedPack(writer.Target, damaged)
+			err := s.installReceivedPack(writer.Target, damaged, mayOverlap)
 			if err == nil && len(writer.Invalid) > 0 {
 				return packfile.NewNoValidBlockError(id, writer.Invalid)
 			}
@@ -149,7 +162,7 @@ func (s *Service) overwriteIncoming(incoming *incomingPack, view extent.View, re
 }
 
 // prepareReception fetches the header, and chooses and claims incoming.file.
-func (s *Service) prepareReception(incoming *incomingPack, fetch packfile.Fetch) (*packfile.Writer, pack.Header, error) {
+func (s *Service) prepareReception(incoming *incomingPack, fetch packfile.Fetch, mayOverlap bool) (*packfile.Writer, pack.Header, error) {
 	id := incoming.id
 	header, err := packfile.FetchHeader(id, fetch)
 	if err != nil {
@@ -177,7 +190,7 @@ func (s *Service) prepareReception(incoming *incomingPack, fetch packfile.Fetch)
 	writer := s.config.Packs.NewWriter(diskqueue.Repair, incoming.file)
 	writer.ExistingPath = leftover.path
 	writer.IsReadBackDeferred = true
-	if len(replaced) == 0 || replaced[0].IsPack {
+	if len(replaced) == 0 || replaced[0].IsPack || mayOverlap {
 		writer.Dispensable = packfile.SelectWholeFile(header.FileBytes())
 	}
 	return writer, header, nil
@@ -224,7 +237,7 @@ func (s *Service) selectReceivingDisk(sizeBytes uint64) *disk.Disk {
 }
 
 // installReceivedPack makes the catalog name file, and leaves the files that it replaces to reclamation.
-func (s *Service) installReceivedPack(file segment.Segment, damaged rangeset.Set) error {
+func (s *Service) installReceivedPack(file segment.Segment, damaged rangeset.Set, mayOverlap bool) error {
 	id := file.PackID()
 	defer s.config.Reclaimer.Request(file.Disk, id.Log) // The file may end up unused.
 	if view, isFound := s.config.Extents.FindPack(id); isFound {
@@ -235,7 +248,7 @@ func (s *Service) installReceivedPack(file segment.Segment, damaged rangeset.Set
 	if err := cmp.Or(s.SplitExtent(id.Log, id.Start, committed), s.SplitExtent(id.Log, id.End, committed)); err != nil {
 		return err
 	}
-	_, removed, err := s.replaceWithPack(file, damaged)
+	_, removed, err := s.replaceWithPack(file, damaged, mayOverlap)
 	s.requestReclamationOf(removed)
 	switch {
 	case err == nil:

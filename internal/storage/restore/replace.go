@@ -115,7 +115,7 @@ func (s *Service) writeIndexOfPart(view extent.View, r rangeset.Range, committed
 // segments of its range. It deletes those only once that record is durable.
 func (s *Service) InstallPack(file segment.Segment) error {
 	id := file.PackID()
-	added, removed, err := s.replaceWithPack(file, nil)
+	added, removed, err := s.replaceWithPack(file, nil, false)
 	if err != nil {
 		// If only the sync failed, the segments are now unused.
 		s.requestReclamationOf(removed)
@@ -145,8 +145,8 @@ func (s *Service) InstallPack(file segment.Segment) error {
 }
 
 // replaceWithPack durably substitutes file for the extents and the gaps in its range, and deletes no file.
-// It replaces no extent that overlaps damaged, the batches that file lacks.
-func (s *Service) replaceWithPack(file segment.Segment, damaged rangeset.Set) (added *extent.Extent, removed []segment.Slice, err error) {
+// It replaces no extent that overlaps damaged, the batches that file lacks, unless mayOverlap.
+func (s *Service) replaceWithPack(file segment.Segment, damaged rangeset.Set, mayOverlap bool) (added *extent.Extent, removed []segment.Slice, err error) {
 	id := file.PackID()
 	summary, err := packfile.ReadSummary(diskqueue.Archive, file)
 	if err != nil {
@@ -155,7 +155,8 @@ func (s *Service) replaceWithPack(file segment.Segment, damaged rangeset.Set) (a
 	var replaced []extent.Summarized
 	defer func() { s.unlockExtents(replaced) }()
 	indexed := s.config.Extents.State(id.Log).Indexed.Intersect(rangeset.Set{id.Range})
-	if overlap := indexed.Intersect(damaged); len(overlap) > 0 {
+	overlap := indexed.Intersect(damaged)
+	if len(overlap) > 0 && !mayOverlap {
 		return nil, nil, fmt.Errorf("%w for range %v of %v, which is stored in a segment", packfile.ErrNoValidBlock, overlap[0], id)
 	}
 	for _, r := range indexed {
@@ -166,6 +167,11 @@ func (s *Service) replaceWithPack(file segment.Segment, damaged rangeset.Set) (a
 		replaced = append(replaced, locked...)
 		for _, e := range locked {
 			removed = append(removed, e.Slice())
+		}
+	}
+	if len(overlap) > 0 {
+		if err := s.checkSupplementFits(replaced, overlap); err != nil {
+			return nil, nil, err
 		}
 	}
 	// Only a gap needs the lock that the live log's writes wait for.

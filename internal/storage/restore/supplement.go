@@ -16,14 +16,15 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/packfile"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 // A pack is rebuilt only as a whole. Until then, some of its damaged batches may be only in files that no extent uses: the segment
 // of an incomplete restore, a leftover, or a backup. A supplement makes lookups find their records. See journal/supplements.md.
 
-// maxSupplementBytes covers the indexes of two full packs. Beyond it, further records are unavailable.
-const maxSupplementBytes = 128 << 20
+// maxSupplementBytes covers the index of a full pack, and scales with the memory. Beyond it, further records are unavailable.
+const minSupplementBytes, maxSupplementBytes = 8 << 20, 128 << 20
 
 // supplement is the result of one scan of the other files that overlap the damage of a pack. It is immutable.
 type supplement struct {
@@ -116,6 +117,9 @@ func (s *Service) UpdateSupplement(log cluster.EpochID, offset uint64, beforeUse
 	var sources []segment.Slice
 	for _, file := range slices.DeleteFunc(candidates, func(file segment.Segment) bool { return !isSupplementSource(view, file) }) {
 		stamp, err := file.ReadStamp()
+		if err != nil && !disk.IsAbsent(err) {
+			return err
+		}
 		stored := rangeset.Range{Start: file.Start, End: file.ComputeEnd(stamp)}
 		if err == nil && stored.Overlaps(view.Range) {
 			next.files[file] = stamp
@@ -129,12 +133,9 @@ func (s *Service) UpdateSupplement(log cluster.EpochID, offset uint64, beforeUse
 	previous := s.findSupplement(view)
 	_, isStale := s.staleSupplements.LoadAndDelete(view.Segment.PackID())
 	if !isStale && previous.hasInputsOf(next) && (previous.isComplete || next.scanTime.Sub(previous.scanTime).Abs() < recheckInterval) {
-		return nil
+		return previous.checkNamesKnown()
 	}
-	availableBytes := resources.ReadLimits().ScaleServerBytes(maxSupplementBytes, 0) + previous.sizeBytes
-	for _, other := range s.listSupplements() {
-		availableBytes -= other.sizeBytes
-	}
+	availableBytes := s.computeSupplementAllowance() + previous.sizeBytes
 	for _, source := range sources {
 		s.scanSupplementSource(next, source, availableBytes)
 	}
@@ -144,6 +145,24 @@ func (s *Service) UpdateSupplement(log cluster.EpochID, offset uint64, beforeUse
 		}
 	}
 	s.setSupplement(view, next)
+	return next.checkNamesKnown()
+}
+
+// computeSupplementAllowance returns the memory that further supplements may take.
+func (s *Service) computeSupplementAllowance() int {
+	availableBytes := resources.ReadLimits().ScaleServerBytes(maxSupplementBytes, minSupplementBytes)
+	for _, other := range s.listSupplements() {
+		availableBytes -= other.sizeBytes
+	}
+	return availableBytes
+}
+
+// checkNamesKnown fails if the files may have a name that was not retained, which a waiver would make absent.
+func (p *supplement) checkNamesKnown() error {
+	if p.isPartial && !p.isComplete {
+		return fmt.Errorf("the segments in range %v of log %v, whose pack has lost records, are unreadable or exceed the memory for their index: "+
+			"restore all segments of that range, or move these away to give them up", p.Pack, p.Log)
+	}
 	return nil
 }
 
@@ -212,4 +231,26 @@ func (s *Service) SearchRunCopies(requester diskqueue.Requester, run index.Run, 
 		return encoded, nil
 	}
 	return nil, err
+}
+
+// checkSupplementFits fails unless a supplement has the memory for the records that replaced have in ranges.
+func (s *Service) checkSupplementFits(replaced []extent.Summarized, ranges rangeset.Set) error {
+	const runCostBytes, indexCostFactor = 2048, 4
+	availableBytes := s.computeSupplementAllowance()
+	for _, e := range replaced {
+		if !slices.ContainsFunc(ranges, e.Overlaps) {
+			continue
+		}
+		runs, err := e.Summary.ListRuns(rangeset.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End})
+		if err != nil {
+			return err
+		}
+		for _, run := range runs {
+			availableBytes -= runCostBytes + indexCostFactor*int(run.Length)
+		}
+	}
+	if availableBytes < 0 {
+		return fmt.Errorf("%w for range %v, and the memory does not suffice to keep its segments beside the pack", packfile.ErrNoValidBlock, ranges[0])
+	}
+	return nil
 }
