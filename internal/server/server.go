@@ -185,6 +185,7 @@ func (s *Server) Run() error {
 	s.store.StartArchiver()
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		s.repairer.StartScrubbers(rate)
+		s.tasks.Go(s.runMetadataScrubber)
 	}
 	if s.config.SavesRates {
 		s.tasks.Go(s.runRateCheckpoints)

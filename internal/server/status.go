@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -43,7 +44,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		Name: s.config.Name, ClusterID: s.config.ClusterID, Incarnation: s.incarnation, MapVersion: snapshot.MapVersion(), MapFormat: cluster.LatestFormat,
 		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.store.UnarchivedBytes(),
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
-		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
+		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, LostDiskPaths: health.LostPaths, ConnectionCount: s.transport.ConnectionCount(),
 		Memory: s.Admission().Status(), PeakRates: s.manager.Peaks.ListPeaks(), CountsFailedDisks: true,
 		Counters: protocol.Counters{
 			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors, ArchivedBytes: health.ArchivedBytes,
@@ -59,6 +60,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		status.Disks[index].ScrubAgeSeconds = s.repairer.FindScrubAge(disk.ID)
 	}
 	status.HasSilentMember = slices.ContainsFunc(snapshot.Peers, func(peer *topology.Peer) bool { return peer.IsSilent() && view.Projection.FindMember(peer.Name) >= 0 })
+	status.StorageFault = s.store.FindFault(&health, handover.IsSpaceLow(health.Disks))
 	status.LacksRegistry = s.topology.LacksRegistry()
 	status.LostEpochs = s.listLostEpochs(view.History)
 	status.UnidentifiedLosses = s.waivers.ListLosses(view.History, snapshot.Chain)

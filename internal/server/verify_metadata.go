@@ -2,9 +2,37 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+const (
+	// The scrubber of the metadata files pauses for minMetadataScrubDelay, or for metadataScrubFactor times the duration of its pass.
+	minMetadataScrubDelay = time.Minute
+	maxMetadataScrubDelay = 24 * time.Hour
+	metadataScrubFactor   = 1000
+)
+
+// runMetadataScrubber repeats repairMetadata until the server stops.
+func (s *Server) runMetadataScrubber() {
+	for delay := minMetadataScrubDelay; ; {
+		s.tasks.Sleep(delay)
+		if s.tasks.IsStopped() {
+			return
+		}
+		// Each rewrite would take from the reserves that epoch changes need.
+		if s.store.Health().IsExhausted {
+			continue
+		}
+		startTime := s.config.Runtime.Now()
+		if damagedBytes, err := s.repairMetadata(); damagedBytes > 0 || err != nil {
+			s.config.Logger.Warn("the scrubber found damaged or missing metadata files", "damaged_bytes", damagedBytes, "error", err)
+		}
+		elapsed := min(s.config.Runtime.Now().Sub(startTime).Abs(), maxMetadataScrubDelay/metadataScrubFactor)
+		delay = max(metadataScrubFactor*elapsed, minMetadataScrubDelay)
+	}
+}
 
 // repairMetadata rewrites from memory the damaged files that the next start needs, and returns their size. It blocks.
 func (s *Server) repairMetadata() (damagedBytes uint64, err error) {

@@ -28,7 +28,7 @@
 // A replaced file is deleted or reused only after the catalog is flushed, and only if it measures no more than the replaced
 // extent. Any other stays until a copy of its whole range is verified. A segment that is partly used, or extends beyond
 // its log, is not reclaimed. A segment is truncated only by the process that wrote it, or as its footer states.
-// Rewriting a truncated, unreadable or merged segment needs up to 256 MiB on one disk.
+// A truncated, unreadable or merged segment is rewritten, or repaired in place if no disk has space for that.
 //
 // If damage destroys the table or both footers of an open reused segment, its old content counts as a torn write. A seal
 // may copy those bytes to the chain's other servers, which have them in their packs. No client receives them.
@@ -45,6 +45,8 @@
 //
 //   - If every copy of a pack loses its end, its index is derived from the rest. If that hides records, the pack is
 //     partial, and proves no absence without a waiver.
+//   - A supplement, an index in RAM, has the records of its damaged batches that other local files hold. A partial pack's
+//     new names are retained first. A server whose segments have a lost gap takes the peers' pack, and keeps those that way.
 //   - In a range that is declared lost, servers copy each other's intact run indexes and catalog rows. The row of a
 //     partial pack then records the digest of its names and keys.
 //   - Once a pack's header or end is declared lost, a server writes its catalog's rows into the file as substitutes (see
@@ -67,7 +69,7 @@
 //
 // A task acquires these in the order given. The first five may be held during I/O.
 //
-//  1. Store.adoptionLock, and then retainedState.lock.
+//  1. Store.adoptionLock or the supplement lock of restore.Service, and then retainedState.lock.
 //  2. The lock of an extent, or that of metadata.Files.
 //  3. The lock of a log, and then an entry of the table's segments that are being trimmed.
 //  4. The lock of the identity files, or of one disk's probe file.

@@ -11,6 +11,8 @@ type Health struct {
 	Disks []protocol.DiskStatus
 	// PathsWithoutInodes are those of the disks that are full because too few inodes are free.
 	PathsWithoutInodes []string
+	// LostPaths are those of the disks that were declared lost.
+	LostPaths []string
 	// IsFull is true if no disk has space for new blobs. While an archive disk works, only those count.
 	IsFull bool
 	// LacksLogDisk is true once the last usable log disk is declared lost. That does not set IsFull.
@@ -76,7 +78,7 @@ func (s *Store) Health() Health {
 	state := s.extents.Health()
 	space := s.archiver.MeasureSpace(state.IsFull)
 	health := Health{
-		Disks: state.Disks, PathsWithoutInodes: state.PathsWithoutInodes, LacksLogDisk: state.LacksLogDisk, IsExhausted: state.IsExhausted,
+		Disks: state.Disks, PathsWithoutInodes: state.PathsWithoutInodes, LostPaths: state.LostPaths, LacksLogDisk: state.LacksLogDisk, IsExhausted: state.IsExhausted,
 		HasAllDisks: state.HasAllDisks, IsCatalogReady: state.IsCatalogReady, HasUninstalledPack: state.HasUninstalledPack, RemovedExtentCount: state.RemovedExtentCount,
 		IsFull: space.IsFull, IngestLimit: space.IngestLimit, ArchiveJobCount: space.JobCount, ArchivedBytes: s.archiver.ArchivedBytes(),
 		HasForwardSpace: s.disks.HasForwardSpace(), ReusedSegmentCount: s.writer.ReusedSegmentCount(), ChecksumErrors: s.checksumErrors.Load(),

@@ -22,18 +22,10 @@ type bug struct {
 var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
-	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
-	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
-	{id: "reclaim-1", unreproduced: "only the simulation has left an uncommitted batch in a segment and then damaged it"},
 
 	// Verification and declared losses
-	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
-	{id: "trial-10", script: "go_test_shows_open_bug", argument: "./test/rules TestRestoredSegmentUnderATruncatedPackIsRead", isDeterministic: true, isSlow: true},
-	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
-	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
-	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
+	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunkWhoseRecordIsLostIsListed", isDeterministic: true, isSlow: true},
 	{id: "repeat-1", script: "go_test_shows_open_bug", argument: "./client TestResumedCatRepeatsNoBlobWhoseCopyAppearsLongAfterIt", isDeterministic: true},
-	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
@@ -44,8 +36,6 @@ var openBugs = []bug{
 	{id: "seal-2", script: "seal_long_round_trips_delay_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "history-1", script: "history_backlog_keeps_slow_middle", isSlow: true, needs: "nft tc"},
-	{id: "trace-1", script: "trace_nearly_full_log_disk_delays_appends", isSlow: true, needs: "loop"},
-	{id: "migrate-2", script: "migrate_failed_archive_disk_fills_chain", isSlow: true, needs: "loop"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
@@ -55,7 +45,7 @@ var openBugs = []bug{
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
 	{id: "backlog-1", unreproduced: "`taskset -c 0-3 chainstore scenario duplicates backlog` shows it"},
-	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true},
+	{id: "seed-7", script: "simulation_hard_disk_backlog", isDeterministic: true},
 
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
@@ -70,7 +60,6 @@ var openBugs = []bug{
 	{id: "growth-5", script: "clients_sync_many_files_exceeds_memory_limit", isSlow: true},
 	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
 	{id: "rebuild-1", script: "operator_rebuild_lost_refused_after_restart", isSlow: true},
-	{id: "fill-1", script: "core_hung_read_blocks_repeated_append", isSlow: true, needs: "modules fuse"},
 	{id: "unstarted-1", script: "ledger2_unstarted_chain_blocks_reads_without_registry", isSlow: true},
 	{id: "found-30", unreproduced: "the simulation accepts it, because the marks cannot prove more"},
 	{id: "upload-7", script: "plain_use_succeeds_falsely", argument: "container", isDeterministic: true, needs: "overlay"},

@@ -92,3 +92,17 @@ func TestRecordsOutsideTheLostBlockOfAnIndexAreFound(t *testing.T) {
 		})
 	}
 }
+
+// The bug is repair-4.
+func TestChunkWhoseRecordIsLostIsListed(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		shared := s.archiveAndDestroy(func(m *machine) { m.overwritePayload(formatMarker(damagedNumber), -32, strings.Repeat("!", 32)) })
+		intact := shared.receipts[damagedNumber]
+		intact.Offset, intact.Length = intact.Offset+pack.BlockBytes, 1
+		s.sendRead(intact).expectData(".")
+		if _, err := s.sendChunkQuery(intact).waitForResponse(); err != nil {
+			s.reportOpenBug("error = %v, expected a chunk", err)
+		}
+	})
+}

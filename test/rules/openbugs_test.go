@@ -45,21 +45,3 @@ func TestChainServesIfTheRegistryFailsDuringAnOptionalChange(t *testing.T) {
 		}
 	})
 }
-
-func TestScrubberRepairsADamagedProjection(t *testing.T) {
-	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
-		s.c.scrubBytesPerSecond = 1 << 20
-		s.restartAll()
-		path := diskDirectories[0] + "/projections/0000000001"
-		expected := string(s.c.disks.Content(path))
-		s.c.disks.FlipBit(path, 30)
-		s.sleep(2 * time.Minute) // This covers three passes.
-		isRepaired := string(s.c.disks.Content(path)) == expected
-		s.c.verifyReplica()
-		expectEqual(s, "projection after a verification", string(s.c.disks.Content(path)), expected)
-		if !isRepaired {
-			s.reportOpenBug("the scrubber did not repair %s", path)
-		}
-	})
-}

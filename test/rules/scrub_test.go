@@ -193,3 +193,19 @@ func TestScrubberSlowsWhileWritesQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubberRepairsDamagedMetadataFiles(t *testing.T) {
+	t.Parallel()
+	runScriptWithSeeds(t, 0, 2, func(s *script) {
+		s.c.scrubBytesPerSecond = 1 << 20
+		s.restartAll()
+		s.sleep(time.Second)
+		for _, name := range []string{"projections/0000000001", "identity", "cluster-map"} {
+			path := diskDirectories[0] + "/" + name
+			expected := string(s.c.disks.Content(path))
+			s.c.disks.FlipBit(path, 30)
+			s.sleep(61 * time.Second)
+			expectEqual(s, name, string(s.c.disks.Content(path)), expected)
+		}
+	})
+}

@@ -74,6 +74,10 @@ func TestAdviceNamesTheSafeActionAndTheHost(t *testing.T) {
 			c.Members, c.Absent = []client.MemberStatus{c.Members[0], c.Members[2]}, []string{"b"}
 			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", State: protocol.DiskFailed}, {ID: "2", State: protocol.DiskHealthy, IsArchive: true}}
 		},
+		"b has log disks that are full of other files. It rejoins once that is corrected on host h2.": func(c *client.ChainStatus, reports map[string]*report) {
+			c.Members, c.Absent = []client.MemberStatus{c.Members[0], c.Members[2]}, []string{"b"}
+			reports["b"].Disks, reports["b"].StorageFault = []protocol.DiskStatus{{State: protocol.DiskHealthy}}, "has log disks that are full of other files"
+		},
 		"Add disks to b on host h2": func(_ *client.ChainStatus, reports map[string]*report) {
 			reports["b"].Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 5}}
 		},

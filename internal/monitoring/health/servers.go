@@ -141,6 +141,8 @@ func (c *Chain) listAdvice() []string {
 			others = append(others, fmt.Sprintf("%s answers, but needs a member of epoch %d to rejoin.", server.Name, c.Epoch))
 		case server.Condition == ServerReturning && server.hasOnlyUnusableLogDisks():
 			others = append(others, server.Name+" answers, but needs a working log disk to rejoin.")
+		case server.Condition == ServerReturning && server.Report != nil && server.Report.StorageFault != "":
+			others = append(others, fmt.Sprintf("%s %s. It rejoins once that is corrected on host %s.", server.Name, server.Report.StorageFault, server.Host))
 		case server.Condition == ServerReturning:
 			others = append(others, fmt.Sprintf("%s answers, and rejoins by itself. If it stays out for over a minute, read its log on host %s.", server.Name, server.Host))
 		}

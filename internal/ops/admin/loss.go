@@ -133,7 +133,7 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 		}
 	}
 	status := s.Statuses[name]
-	if slices.Contains(server.LostDisks, diskName) {
+	if isDiskLost(server, status, diskName) {
 		plan.addEffect("disk %s of %s is already lost", diskName, name)
 		return plan.finish(s.Map)
 	}
@@ -184,11 +184,33 @@ func (s Snapshot) describePendingDiskLoss(server *cluster.Server) string {
 	return ""
 }
 
+func matchesDiskPath(dataDirectory, diskName string) bool {
+	return dataDirectory == path.Clean(diskName) || path.Dir(dataDirectory) == path.Clean(diskName)
+}
+
+// isDiskLost reports whether diskName names a lost disk of server, and no other. status may be nil.
+func isDiskLost(server *cluster.Server, status *protocol.ServerStatus, diskName string) bool {
+	if slices.Contains(server.LostDisks, diskName) || status == nil {
+		return slices.Contains(server.LostDisks, diskName)
+	}
+	isLost := slices.ContainsFunc(status.LostDiskPaths, func(lostPath string) bool { return matchesDiskPath(lostPath, diskName) })
+	for _, disk := range status.Disks {
+		if matchesDiskPath(disk.Path, diskName) {
+			// A server lists a disk until it has saved its loss.
+			if !slices.Contains(server.LostDisks, disk.ID) {
+				return false
+			}
+			isLost = true
+		}
+	}
+	return isLost
+}
+
 func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStatus, error) {
 	var matches []protocol.DiskStatus
 	var descriptions []string
 	for _, disk := range status.Disks {
-		if disk.ID == diskName || disk.Path == path.Clean(diskName) || path.Dir(disk.Path) == path.Clean(diskName) {
+		if disk.ID == diskName || matchesDiskPath(disk.Path, diskName) {
 			matches = append(matches, disk)
 		}
 		descriptions = append(descriptions, fmt.Sprintf("%s (%q, %s)", disk.ID, disk.Path, disk.State))

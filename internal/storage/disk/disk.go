@@ -157,7 +157,7 @@ func (s *Set) MarginBytes() uint64 { return s.config.ReserveBytes / 2 }
 type Health struct {
 	Disks                                          []protocol.DiskStatus
 	IsFull, IsExhausted, HasAllDisks, LacksLogDisk bool
-	PathsWithoutInodes                             []string
+	PathsWithoutInodes, LostPaths                  []string
 	// HasOnlyStalledLogDisks is true while an operation hangs on the last usable log disk, which stays in use.
 	HasOnlyStalledLogDisks bool
 }
@@ -176,6 +176,7 @@ func (s *Set) Health() Health {
 		state := protocol.DiskHealthy
 		switch {
 		case d.isLost && !d.isSavingLoss:
+			health.LostPaths = append(health.LostPaths, d.Path)
 			continue
 		case !d.isPresent() || d.isReopening:
 			state = protocol.DiskMissing

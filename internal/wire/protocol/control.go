@@ -277,6 +277,10 @@ type ServerStatus struct {
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
+	// StorageFault is that of the Heartbeat.
+	StorageFault string `json:"storage_fault,omitempty"`
+	// LostDiskPaths are the data directories of the disks that were declared lost. Disks omits those.
+	LostDiskPaths []string `json:"lost_disk_paths,omitempty"`
 	// LostEpochs have a log of unknown length, because all of their members were declared lost unheard.
 	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
 	// UnidentifiedLosses are the gaps and the partial packs in the ranges that were declared lost.

@@ -1,12 +1,9 @@
-"""A simulated backlog on hard disks outlasts its time limit. The argument is `verify` or `append`."""
+"""A simulated backlog on hard disks outlasts its time limit."""
 import os
 import subprocess
 import sys
 
-test_name, expected_message = {
-    "verify": ("TestConcurrentVerificationsOfAHardDiskEndInTime", "operations have not returned"),
-    "append": ("TestBacklogOnHardLogDisksDrainsInTime", "P5: "),
-}[sys.argv[1]]
+test_name, expected_message = "TestBacklogOnHardLogDisksDrainsInTime", "P5: "
 command = ["go", "-C", os.environ["CHAINSTORE_SOURCE"], "test", "-count=1", "-tags=long", "./internal/testing/simulation", "-run", test_name, "-open-bugs"]
 result = subprocess.run(command, capture_output=True, text=True)
 violations = [line for line in result.stdout.splitlines() if expected_message in line]
