@@ -379,3 +379,12 @@ The reader itself wrote the narrower exemption and the two checks of the head, s
 | `TestRestoreNamesAPackWhoseStartOrEndIsDamaged` also damages the pack's record | `TestRestoreReturnsAPackWhoseStartOrEndIsDamaged` requires every blob if that is intact |
 | The simulation's operator passes `--accept-data-loss` if a refusal names only maps whose upload the store has damaged | That refusal is new. The store's own record must confirm each named map, and every check of the data still follows |
 | "other content" of `TestPollDetectsARollbackOfTheMap` differs in a chain's usage, not in a revocation | The map that ends that conflict would otherwise drop a revocation, which is now a rollback, and a new case |
+
+
+## Supplements and storage faults
+
+| Change | Why it is as strict |
+| --- | --- |
+| `TestR14LossIsNotListedWhileAPartialPackHidesAnIntactSegment` and its mutant are replaced | It required a refusal, so that no waiver hides a name in such a segment. The segment is now [indexed](supplements.md). `TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad` checks the name and a key after the waiver, even once the segment is gone |
+| The expected failures of salvage-1, trial-10 and admin-8 are ordinary tests | They have the same triggers, further cases, and shorter waits. They run 2 to 4 seeds per case |
+| That of repair-4 is renamed `TestChunkWhoseRecordIsLostIsListed` | The same steps |

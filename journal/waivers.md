@@ -50,5 +50,5 @@ knows when to set `has_unidentified_loss`. The lost end of a log is the same str
 ## Limits
 
 - A catalog that is deleted or fails retains nothing. Its names survive only in the other servers' catalogs.
-- If one server has a lost range in segments and another in a partial pack, their digests never agree. The command says so, and the server without archive disks must be replaced.
+- If one server has a lost range in segments and another in a partial pack, their digests agree only once the former has [taken that pack](bugs/found-31.md).
 - After any waiver, `cat` of every prefix needs `--allow-incomplete`, because any prefix may have had a file in the loss.

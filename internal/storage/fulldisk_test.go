@@ -45,7 +45,7 @@ func TestFullServerRepairsASegmentInPlace(t *testing.T) {
 				switch {
 				case failedPath == path && operation == memoryfilesystem.OperationRead:
 					return syscall.EIO
-				case failedPath == path && operation == memoryfilesystem.OperationSync:
+				case failedPath == path && operation == memoryfilesystem.OperationWrite:
 					path = ""
 				}
 				return nil

@@ -6,5 +6,9 @@
 - **Fix:** The first step reads every copy of the identities, projections, bundles, map and revocation lists, and rewrites the damaged ones from memory.
 - **Test:** `TestVerifyRepairsTheMetadataFiles`.
 - **Cost:** A few small reads per disk and file.
-- **Remainder:** The background scrub still does not read these files (`TestScrubberRepairsADamagedProjection` with `-open-bugs`). No fix was tried.
-- **Failed attempts:** None.
+
+## The scrubber skipped them too
+
+- **Fix:** While scrubbing is on, the server repeats that step once a minute, or after 1,000 times its duration if that is longer. It skips it while its disks are exhausted, since a rewrite would use the reserves.
+- **Test:** `TestScrubberRepairsDamagedMetadataFiles`.
+- **Cost:** At most a thousandth of the time, in the scrubber's class.

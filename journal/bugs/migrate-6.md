@@ -6,5 +6,5 @@
 - **Fix:** That of [trace-2](trace-2.md): a repair in place and a peer's fetch take valid blocks from unused files of the pack.
 - **Test:** `TestUnusedFileRepairsAPackWithADeclaredLoss`. The tester's script reads the object, also without a waiver, with a small range and after the reinstall.
 - **Cost:** None beyond trace-2.
-- **Remainder:** The unused file stays, and `verify` answers `unavailable` instead of naming the declared loss ([salvage-1](salvage-1.md)).
+- **Remainder:** The unused file stays. It [no longer hides the declared loss](salvage-1.md).
 - **Failed attempts:** None.

@@ -34,8 +34,16 @@
 - **Failed attempts:** None. Marking only the unreadable batches after a raw read was rejected: a scan isolates errors in units of 64 KiB from its own start,
   so two scans can disagree, and would mark and clear the same batches forever. Nothing is cleared while a read fails, and the command refuses then.
 
+## A full server did not repair a truncated, unreadable or merged segment
+
+- **How it showed:** `verify` said that a peer had the bytes, and failed until the disk had space.
+- **Cause:** Those repairs always wrote a new segment.
+- **Fix:** After that fails for lack of space, each batch that is not intact is overwritten in place, synced and read back. A merged batch exists in no other file, so it is first stored in the margin, once.
+  A truncated file grows only while three quarters of the margin remain.
+- **Test:** `TestFullServerRepairsASegmentInPlace`, `TestMergedBatchOutlastsFailedWritesOnAFullServer`. The tester's script exits with 0.
+- **Cost:** None with space.
+
 ## Remaining
 
-- A full server does not repair a truncated segment from its peers: `names_full_chain_cannot_restore_truncation.py`. `verify` says that a peer has the bytes.
-  From the code, a merge of damaged copies and a lasting read error also need space for a new segment.
+- A sector that stays unreadable after a write, a deleted file and a lost index need space for a new segment.
 - A declared range still consists of whole batches, and can be a whole pack. Salvage copies their intact blocks, as before.

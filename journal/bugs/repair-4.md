@@ -7,7 +7,19 @@
 - **Test:** `TestBlobThatIsLostWithItsIndexIsNamed`, `TestObjectThatIsLostWithItsIndexIsNeverAbsent`. Two cases of `TestBlockThatIsLostEverywhereCostsNothingElse` now expect `data_lost`.
 - **Cost:** Such a lookup lists the log's directories.
 - **Failed attempts:** None.
-- **Remaining:** The intact bytes of that run are readable by range, but a listing of its chunks answers `data_lost`. `TestChunksOfAReadableRunWithALostIndexAreListed` with `-open-bugs` shows that.
-- **Why it stays:** This follows from the pack format; no fix was written. A chunk has its own range, checksum, time and request ID, which the lost index held. The catalog row has only the range of the whole run, and the batch table only each record's length and each batch's time.
-  A checksum can be computed again only for a wholly intact payload, but the first payload normally shares the lost block. The request ID, which the client compares to identify a writer, is nowhere else.
-  So the listed fields are lost although bytes are readable. Invented or omitted chunks would be wrong answers. A fix needs a second copy of each run index in a new pack format, and would not help existing packs.
+
+## Readable bytes and surviving records of such a run
+
+- **How it showed:** A listing of the run's chunks answered `data_lost` for readable bytes. Reading the code for that showed two wider faults, which tests confirmed.
+  The check that precedes a client's long read also answered `data_lost`, so that read failed. And one lost block of an index cost the records of all its blocks, up to 4,096.
+- **Cause:** The check listed chunks, although the catalog's row shows that the range is written. A run's index was used only if its one checksum matched.
+- **Fix:** The check uses the rows of packs. A record whose own blocks are valid is decoded at the position that the batch table states, and counts for lookups and for `verify`.
+- **Test:** `TestP1ReadableRangeOfARunWithALostIndexPassesTheCheck`, `TestRecordsOutsideTheLostBlockOfAnIndexAreFound`. In the latter, about 70 of 200 records are lost instead of all.
+- **Cost:** The first lookup in such a run reads its part of the batch table. A check of an archived range reads no index, so it no longer fails early for a lost one; the read does.
+
+## Remaining
+
+A listing that includes a record of the lost block still answers `data_lost`, as `TestChunkWhoseRecordIsLostIsListed` shows with `-open-bugs`. No fix is possible for stored packs.
+A chunk has its own checksum, key and request ID, and only that block held them. The batch table has each record's length and each batch's time. A checksum can be computed again
+for an intact payload, but the 16 random bytes of the writer's ID cannot, and `cat` needs them to drop a repeated append. Invented or omitted chunks would be wrong answers.
+A second copy of each index needs a new pack format, which servers of v0.6 beside new ones could not share.
