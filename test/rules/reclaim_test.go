@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
@@ -51,5 +52,28 @@ func TestArchivedSegmentIsDeletedDespiteDamageBeyondItsSeal(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestArchivedSegmentOnAnArchiveDiskIsDeletedDespiteABatchBeyondItsSeal(t *testing.T) {
+	t.Parallel()
+	for _, isDamaged := range []bool{false, true} {
+		runScriptWithSeeds(t, 0, 2, func(s *script) {
+			receipt := s.appendBlob("committed blob")
+			s.endLogWithUncommittedBatch()
+			s.a.kill()
+			path, _ := s.a.findPayload("uncommitted")
+			if isDamaged {
+				s.a.corruptPayload("uncommitted")
+			}
+			s.a.configureStore = func(config *storage.Config) {
+				config.Directories, config.ArchiveDirectories, config.PackBytes = archiveDirectories[:1], diskDirectories, testPackBytes
+			}
+			s.a.startWithFormat()
+			s.waitUntil("a has deleted "+path, func() bool { return !slices.Contains(s.a.listLogFiles(1, ".log"), path) })
+			expectEqual(s, "a has the blob", s.a.holdsPayload("committed blob"), true)
+			s.waitForMembers(s.machines...)
+			s.sendRead(receipt).expectData("committed blob")
+		})
 	}
 }

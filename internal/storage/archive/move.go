@@ -49,7 +49,7 @@ func (a *Archiver) isEvictable(log unarchivedLog, view extent.View) bool {
 	// Closing a small segment that still grows would free too little.
 	isSmallAndOpen := view.IsOpen && !log.committed.IsFinal && !a.isLogFull()
 	d := view.Segment.Disk
-	return !view.IsPack && !d.IsArchive && d.IsUsable() && !isSmallAndOpen && a.mayStartMove(view)
+	return !view.IsPack && (!d.IsArchive || log.isRemnant(view)) && d.IsUsable() && !isSmallAndOpen && a.mayStartMove(view)
 }
 
 // mayStartMove reports whether no recent failure delays a move of view, and an archive disk has space for it.

@@ -33,6 +33,11 @@ func (l unarchivedLog) listUnpackable() rangeset.Set {
 	return l.ranges.Intersect(l.lost)
 }
 
+// isRemnant reports whether view is beyond the final length, and keeps a file with earlier batches from being deleted.
+func (l unarchivedLog) isRemnant(view extent.View) bool {
+	return l.committed.Excludes(view.Start) && view.Start > view.Segment.Start
+}
+
 // NoteChange follows a change of e, which is stored in file.
 func (a *Archiver) NoteChange(e *extent.Extent, file segment.Segment, isPack bool) {
 	if !a.isRunning.Load() || isPack && file.Disk.IsArchive {
@@ -93,7 +98,7 @@ func (a *Archiver) isSettled(log unarchivedLog) bool {
 		return false
 	}
 	for view := range a.Extents.Iterate(log.id, log.ranges...) {
-		if d := view.Segment.Disk; !d.IsArchive && !d.IsLost() {
+		if d := view.Segment.Disk; (!d.IsArchive || log.isRemnant(view)) && !d.IsLost() {
 			return false
 		}
 	}
