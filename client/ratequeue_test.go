@@ -14,6 +14,10 @@ import (
 
 // limitByQuota makes chain admit one write to the prefix "lab1/camera" in each interval, with a burst of one second.
 func (m *mockCluster) limitByQuota(chain *mockChain, interval time.Duration) {
+	m.limitByNamedQuota(chain, interval, "lab1/camera")
+}
+
+func (m *mockCluster) limitByNamedQuota(chain *mockChain, interval time.Duration, quotaName string) {
 	var debtEnd time.Duration
 	chain.intercept = interceptWrites(func() error {
 		if write := chain.writes[len(chain.writes)-1]; write.Name != "lab1/camera" || write.IsRepeatOnly {
@@ -21,7 +25,7 @@ func (m *mockCluster) limitByQuota(chain *mockChain, interval time.Duration) {
 		}
 		debtEnd = max(debtEnd, m.scheduler.Now())
 		if excess := debtEnd - m.scheduler.Now() - time.Second; excess > 0 {
-			return &Error{Code: ErrOverloaded, QuotaName: "lab1/camera", RetryAfterMilliseconds: 1 + uint32(min(excess, time.Second).Milliseconds())}
+			return &Error{Code: ErrOverloaded, QuotaName: quotaName, RetryAfterMilliseconds: 1 + uint32(min(excess, time.Second).Milliseconds())}
 		}
 		debtEnd += interval
 		return nil
@@ -55,6 +59,31 @@ func TestWritesUnderARateQuotaGoOldestFirstAtItsRate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A head of v0.6 names no quota, and refuses a write with an unknown flag as malformed.
+func TestRateQuotaOfAnEarlierReleaseKeepsTheOrderWithoutRepeatChecks(t *testing.T) {
+	const appendCount, interval = 500, 20 * time.Millisecond
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.warmUp(c)
+		m.limitByNamedQuota(m.chains[0], interval, "")
+		var order []int
+		platform.RunParallel(m.process, appendCount, appendCount, func(index int) {
+			m.scheduler.Sleep(time.Duration(index) * interval / 20)
+			_, err := c.Append(t.Context(), "lab1/camera", []byte("frame"), WithIdempotencyKey(fmt.Sprint(index)))
+			m.requireSuccess(err)
+			order = append(order, index)
+		})
+		for position, index := range order {
+			if position > index+2 {
+				t.Fatalf("append %d ended at position %d, expected at most 2 later", index, position)
+			}
+		}
+		writes := m.chains[0].writes
+		if len(writes) > 4*appendCount || slices.ContainsFunc(writes, func(write protocol.WriteRequest) bool { return write.IsRepeatOnly }) {
+			t.Errorf("%d writes were sent, expected at most %d, and none with IsRepeatOnly", len(writes), 4*appendCount)
+		}
+	})
 }
 
 func TestRateQuotaDelaysNoOtherPrefix(t *testing.T) {

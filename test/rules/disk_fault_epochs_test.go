@@ -58,10 +58,13 @@ func TestP5ChainWithoutAWritableLogDiskKeepsItsEpoch(t *testing.T) {
 		}
 		expectEqual(s, "epoch", s.readLatestProjection().Epoch, expected)
 
-		for _, m := range s.machines {
-			m.injectDiskError = nil
-		}
+		// No failed write removes c, since the head refuses each one.
+		s.a.injectDiskError, s.b.injectDiskError = nil, nil
 		s.sleep(recoveryLimit)
 		s.sendRead(s.appendBlob("fourth")).expectData("fourth")
+		s.c.injectDiskError = nil
+		s.sleep(observationDuration)
+		s.waitForMembers(s.machines...)
+		s.sendRead(s.appendBlob("fifth")).expectData("fifth")
 	})
 }

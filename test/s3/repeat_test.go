@@ -3,7 +3,9 @@
 package s3_test
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -13,10 +15,24 @@ import (
 
 const repeatedName = "lab/reads"
 
-// uploadParts uploads repeatedName, and returns the response to the completion. Each request goes to another server.
-func (c caller) uploadParts(t *testing.T, content []byte, partBytes int) response {
+// createRepeatedUpload replaces an upload whose gateway has not found repeatedName within its 2 s, as on a stalled machine.
+func (c caller) createRepeatedUpload(t *testing.T) (target string) {
+	testutil.WaitUntilTrue(t, "an upload has the format of a repeat", func() bool {
+		target = c.createUpload(t, repeatedName)
+		_, id, _ := strings.Cut(target, "uploadId=")
+		start, err := c.cluster.Client.OpenObject(t.Context(), client.SystemDirectory+"uploads/"+id+"/start")
+		testutil.RequireNoError(t, err)
+		var record bytes.Buffer
+		testutil.RequireNoError(t, start.WriteRange(t.Context(), &record, 0, start.Size))
+		return strings.Contains(record.String(), `"version":2`)
+	})
+	return target
+}
+
+// uploadParts returns the response to the completion of target. Each request goes to another server.
+func (c caller) uploadParts(t *testing.T, target string, content []byte, partBytes int) response {
 	t.Helper()
-	target, elements := c.createUpload(t, repeatedName), ""
+	elements := ""
 	for index, part := range slices.Collect(slices.Chunk(content, partBytes)) {
 		elements += c.withServer(index%6).putPart(t, target, index+1, part)
 	}
@@ -39,7 +55,7 @@ func TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject(t *testing.T) {
 	const partBytes = 300_000
 	c := startCluster(t, false)
 	content := clustertest.GenerateContent(3*partBytes + 10_000)
-	c.uploadParts(t, content, partBytes).expect(t, "200")
+	c.uploadParts(t, c.createUpload(t, repeatedName), content, partBytes).expect(t, "200")
 	initialBytes := waitForUsage(t, c)
 	expectAddedBytes := func(expected int) {
 		t.Helper()
@@ -48,13 +64,13 @@ func TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject(t *testing.T) {
 		}
 	}
 	for _, sizeBytes := range []int{partBytes, 123_456, len(content)} {
-		c.uploadParts(t, content, sizeBytes).expect(t, "200")
-		c.uploadParts(t, testutil.BuildCollision(content, 400_000), sizeBytes).expect(t, "403 AccessDenied")
+		c.uploadParts(t, c.createRepeatedUpload(t), content, sizeBytes).expect(t, "200")
+		c.uploadParts(t, c.createRepeatedUpload(t), testutil.BuildCollision(content, 400_000), sizeBytes).expect(t, "403 AccessDenied")
 	}
 	expectAddedBytes(0)
 
 	testutil.InvertStoredBytes(t, []string{c.cluster.Directory()}, content[400_000:400_032], 4096)
-	c.uploadParts(t, content, partBytes).expect(t, "200")
+	c.uploadParts(t, c.createRepeatedUpload(t), content, partBytes).expect(t, "200")
 	expectAddedBytes(partBytes)
 	c.expectContent(t, repeatedName, content)
 }

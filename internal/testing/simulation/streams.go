@@ -32,9 +32,7 @@ const (
 	streamWindowBytes = 64 << 10
 	streamSpoolBytes  = 128 << 10
 	streamSpoolPath   = "/spool"
-	// An empty spool has its marks, its tombstone and one segment.
-	streamSpoolFileCount = 3
-	frameIDBytes         = 8
+	frameIDBytes      = 8
 	// maxFrameLatency applies while a single server pauses and another chain works.
 	maxFrameLatency = time.Second
 )
@@ -425,9 +423,17 @@ func (s *simulation) checkStreams(auditor *clientHost) error {
 		if err != nil {
 			return fmt.Errorf("read the frames of %s: %w", i.prefix, err)
 		}
-		if i.disk != nil && len(i.disk.ListFiles(streamSpoolPath)) > streamSpoolFileCount {
+		if i.disk != nil && !isSpoolEmpty(i.disk.ListFiles(streamSpoolPath)) {
 			return fmt.Errorf("R32: the spool of %s keeps %q", i.prefix, i.disk.ListFiles(streamSpoolPath))
 		}
 	}
 	return s.checkObjectEvents(auditor.client)
+}
+
+// isSpoolEmpty reports whether paths has at most the marks, one segment and one tombstone.
+func isSpoolEmpty(paths []string) bool {
+	if slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(path, "deleted-") }) {
+		return len(paths) <= 3
+	}
+	return len(paths) <= 2
 }
