@@ -388,3 +388,36 @@ The reader itself wrote the narrower exemption and the two checks of the head, s
 | `TestR14LossIsNotListedWhileAPartialPackHidesAnIntactSegment` and its mutant are replaced | It required a refusal, so that no waiver hides a name in such a segment. The segment is now [indexed](supplements.md). `TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad` checks the name and a key after the waiver, even once the segment is gone |
 | The expected failures of salvage-1, trial-10 and admin-8 are ordinary tests | They have the same triggers, further cases, and shorter waits. They run 2 to 4 seeds per case |
 | That of repair-4 is renamed `TestChunkWhoseRecordIsLostIsListed` | The same steps |
+
+## A second reading of the changes since eb7d9128
+
+A model that wrote none of them read every changed or deleted test, checker rule, script and mutant, and the new tests. No seed of the simulation was removed, and no time limit was raised.
+It compared the names of all test functions with those at eb7d9128. It did not read the bodies of deleted scripts.
+
+These had become weaker, and are restored:
+
+| Test | What had happened | Now |
+| --- | --- | --- |
+| `TestIndexIsRegainedAfterTheLossOfAnUncommittedEnd` | **It was deleted by accident**, when new tests took the name of its file. Its mutant still named it | It is back unchanged, in `regained_index_test.go`, and kills that mutant |
+| Simulation, a drained spool | Three files of any kind passed, so a second segment did while there was no tombstone | The third must be a tombstone |
+| The client's tests of rate quotas | The mock always named its quota, so no test had the refusal of a head of v0.6 | `TestRateQuotaOfAnEarlierReleaseKeepsTheOrderWithoutRepeatChecks` has it, and forbids the flag that such a head refuses |
+
+The others:
+
+| Change | Verdict |
+| --- | --- |
+| The other counts of a spool's files, the size of its marks, the lists of uploaded metadata | As strict: still exact |
+| The seeds of the assembler that spill, the raw frames without notices, the slow link's own test, the rows that `Insert` reads twice | The same assertions |
+| The feed's bound in bytes | It trusts the product's estimate, but a new test measures the heap, and a subscriber must still be sent to the index |
+| `TestRepeatedUploadsLeaveMemoryForListings`, `TestRepeatedUploadChargesABlobThatExceedsItsWindow` | They left with the pool that they tested. Two successors check the charge during a comparison, none outside it, and its release |
+| The mirror's tests that damage both copies, or the record too | As strict. The case with one damaged copy must now succeed |
+| The simulation's `--accept-data-loss` for a damaged map | Sound. That restore used to succeed without the map, and every check of the data follows as before |
+| The script of found-12 | It shows the narrower bug. Its former case is in `TestRunIdentity` |
+| The segment under a partial pack | Stricter in what it checks after the waiver, with 4 seeds instead of 20. **The refusal that remains, for a supplement that exceeds its memory, has no test** |
+
+Two new tests were changed:
+
+- `TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject` failed by design if one lookup took 2 s, since the gateway then stores the parts. It now starts such an upload again. That was found by reading.
+- `TestP5ChainWithoutAWritableLogDiskKeepsItsEpoch` let all disks recover at once. No failed write removes a member any more, so it now requires appends while one disk still fails.
+
+The reader wrote those two changes and the last two restorations, so they have had no second reader.
