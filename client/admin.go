@@ -125,7 +125,7 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 				result.Error = failure.Error()
 				failures[index] = protocol.Errorf(failure.Code, "verify server %s: %s", result.Server, failure.Message)
 			}
-			request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks, FirstStep: step.FirstStep}
+			request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks, FirstStep: step.FirstStep, HasWaited: step.HasWaited}
 			result.Done = step.IsDone
 			result.LostEpochs = step.LostEpochs
 			result.CheckedBytes += step.CheckedBytes

@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		{"storage/restore/overwrite.go", "r.hasMerged || ", ""},
 	}},
 	{"R17", "Segments are deleted for a received pack that was not read back", nameScript("TestR17ReceivedPackNeverReplacesTheLastGoodCopy"), []edit{
-		{"storage/restore/packreceive.go", "_, removed, err := s.replaceWithPack(file, damaged)", "removed, err := []segment.Slice(nil), s.InstallPack(file)"},
+		{"storage/restore/packreceive.go", "_, removed, err := s.replaceWithPack(file, damaged, mayOverlap)", "removed, err := []segment.Slice(nil), s.InstallPack(file)"},
 	}},
 	{"R18", "A transfer waits for a hung archive disk", nameScript("TestHungArchiveDiskDoesNotStopARebuild"), []edit{
 		{"storage/restore/packreceive.go", "return s.config.Disks.RunTask(incoming.file.Disk, func() error {", "return func(run func() error) error { return run() }(func() error {"},

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -17,7 +18,7 @@ import (
 func (m *machine) verifyReplica() (total protocol.VerifyResponse) {
 	for request := (protocol.VerifyRequest{Disks: map[string]protocol.DiskCursor{}}); !total.IsDone; {
 		step := m.script.sendJSON(m, protocol.TypeVerify, request).expectVerification(m.script)
-		request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks, FirstStep: step.FirstStep}
+		request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks, FirstStep: step.FirstStep, HasWaited: step.HasWaited}
 		total.IsDone = step.IsDone
 		total.CheckedBytes += step.CheckedBytes
 		total.DamagedBytes += step.DamagedBytes
@@ -206,6 +207,25 @@ func TestScrubberRepairsDamagedMetadataFiles(t *testing.T) {
 			s.c.disks.FlipBit(path, 30)
 			s.sleep(61 * time.Second)
 			expectEqual(s, name, string(s.c.disks.Content(path)), expected)
+		}
+	})
+}
+
+func TestVerificationWaitsForItsPeersOnce(t *testing.T) {
+	t.Parallel()
+	const lostLogCount = 6
+	runScriptWithSeeds(t, 0, 2, func(s *script) {
+		for number := range lostLogCount {
+			s.appendBlob(formatMarker(number))
+			s.restartAll()
+			for _, m := range s.machines {
+				m.corruptPayload(formatMarker(number))
+			}
+		}
+		start := s.scheduler.Elapsed()
+		expectEqual(s, "unrepaired_bytes", s.a.verifyReplica().UnrepairedBytes, lostLogCount*batch.Alignment)
+		if elapsed := s.scheduler.Elapsed() - start; elapsed > 3*time.Second {
+			s.Fatalf("the verification took %v, expected one wait of 1.5s", elapsed)
 		}
 	})
 }

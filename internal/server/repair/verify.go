@@ -26,7 +26,7 @@ const (
 // Verify continues a verification for about verifyDuration. It first reads all disks at once,
 // as fast as their schedulers allow, and then repairs whatever is not held, in log order.
 func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyResponse, error) {
-	response := protocol.VerifyResponse{Next: request.Cursor, FirstStep: cmp.Or(request.FirstStep, r.verifySteps.findNextNumber())}
+	response := protocol.VerifyResponse{Next: request.Cursor, HasWaited: request.HasWaited, FirstStep: cmp.Or(request.FirstStep, r.verifySteps.findNextNumber())}
 	if err := checkAlignment(request); err != nil {
 		return response, err
 	}
@@ -108,7 +108,10 @@ func (r *Repairer) repairNextRange(response *protocol.VerifyResponse) error {
 	}
 	_, err := r.runPass(nil, nil, listMissing)
 	if err == nil && len(damaged.Subtract(r.Held(target.Log))) > 0 {
-		r.Runtime.Sleep(reconnectionDelay)
+		if !response.HasWaited {
+			r.Runtime.Sleep(reconnectionDelay)
+			response.HasWaited = true
+		}
 		_, err = r.runPass(nil, r.listFallbackSources(), listMissing)
 	}
 	if err != nil {

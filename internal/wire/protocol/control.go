@@ -125,8 +125,9 @@ type VerifyRequest struct {
 	// Disks is empty in the first request, and then that of the previous response. If it is
 	// nil, the server reads in log order, one disk at a time.
 	Disks map[string]DiskCursor `json:"disks,omitzero"`
-	// FirstStep is zero in the first request, and then that of the previous response.
+	// FirstStep and HasWaited are zero in the first request, and then those of the previous response.
 	FirstStep uint64 `json:"first_step,omitempty"`
+	HasWaited bool   `json:"has_waited,omitempty"`
 }
 
 // VerifyResponse reports one step of a verification.
@@ -137,6 +138,8 @@ type VerifyResponse struct {
 	Disks map[string]DiskCursor `json:"disks,omitzero"`
 	// FirstStep is the number of the server's first read since the verification began. It uses any later one, also of another verification.
 	FirstStep uint64 `json:"first_step,omitempty"`
+	// HasWaited is true once the verification has waited for the links to the peers, before it reported damage as unrepaired.
+	HasWaited bool `json:"has_waited,omitempty"`
 	// CheckedBytes were examined. DamagedBytes of them were missing, damaged or had
 	// a damaged index, and UnrepairedBytes of those still are.
 	CheckedBytes    uint64 `json:"checked_bytes"`
