@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	hugePageBytes = 2 << 20
 	// A smaller buffer has too few pages to gain from the arena.
 	minimumArenaBytes = 64 << 10
+	// Below minArenaLimitBytes, full pools, the archiver and repair can need all of a server's memory. See journal/bugs/found-36.md.
+	minArenaLimitBytes = 512 << 20
 )
 
 // arenaMemory is not on the heap, whose pages the runtime splits and returns.
@@ -21,8 +24,16 @@ var arenaMemory [arenaBytes + hugePageBytes]byte
 var getArena = sync.OnceValue(func() *arena {
 	memory := alignSlice(arenaMemory[:], hugePageBytes, arenaBytes)
 	adviseHugePages(memory)
-	return newArena(memory)
+	return newArena(memory[:computeArenaBytes(resources.ReadLimits())])
 })
+
+// computeArenaBytes gives a process with little memory no arena, because the heap cannot use its idle pages.
+func computeArenaBytes(limits resources.Limits) int {
+	if limits.MemoryBytes < minArenaLimitBytes {
+		return 0
+	}
+	return arenaBytes
+}
 
 // GetContiguous is Get for a short-lived buffer that is written with direct I/O. It prefers
 // huge pages, which a device transfers in far fewer segments. See journal/huge-pages.md.

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 func TestArenaBuffersNeverOverlapAndAreReclaimed(t *testing.T) {
@@ -41,6 +43,15 @@ func TestGetContiguousWorksBeyondTheArena(t *testing.T) {
 		defer b.Release()
 		if len(b.Bytes) != size || &alignSlice(b.Bytes, Alignment, 1)[0] != &b.Bytes[0] {
 			t.Errorf("buffer has length %d at address %p, expected %d with alignment %d", len(b.Bytes), b.Bytes, size, Alignment)
+		}
+	}
+}
+
+func TestProcessWithLittleMemoryHasNoArena(t *testing.T) {
+	for memoryBytes, expected := range map[int]bool{256 << 20: false, 512 << 20: true, resources.Unlimited: true} {
+		a := newArena(make([]byte, computeArenaBytes(resources.Limits{MemoryBytes: memoryBytes})))
+		if actual := a.allocate(minimumArenaBytes) != nil; actual != expected {
+			t.Errorf("memory_bytes=%d: allocated = %t, expected %t", memoryBytes, actual, expected)
 		}
 	}
 }
