@@ -139,7 +139,7 @@ func TestBackupFromBeforeInitializationCannotResetTheCluster(t *testing.T) {
 
 func TestVerifyRestoresDeletedMetadataFiles(t *testing.T) {
 	t.Parallel()
-	c := deploymenttest.Start(t, deploymenttest.Config{DiskCount: 2, ArchiveDiskCount: 2})
+	c := deploymenttest.Start(t, deploymenttest.Config{DiskCount: 2, ArchiveDiskCount: 2, DisablesScrubber: true})
 	node := c.FindNode("h2-s0")
 	for _, directory := range []string{node.ListDataDirectories()[1], node.ListArchiveDirectories()[0]} {
 		for _, file := range []string{"cluster-map", "projections/0000000001", "identity.copy"} {
@@ -166,7 +166,7 @@ func TestVerifyRestoresDeletedMetadataFiles(t *testing.T) {
 func TestVerifyRepairsTheMetadataFiles(t *testing.T) {
 	t.Parallel()
 	const name = "h2-s0"
-	c := deploymenttest.Start(t, deploymenttest.Config{})
+	c := deploymenttest.Start(t, deploymenttest.Config{DisablesScrubber: true})
 	directory := c.FindNode(name).ListDataDirectories()[0]
 	expectedContents := map[string][]byte{}
 	for _, file := range []string{"cluster-map", "projections/0000000001", "identity", "identity.copy"} {

@@ -146,7 +146,7 @@ var _ = registerMutants([]mutant{
 		{"ops/admin/restore.go", "(runningErr != nil || isRepetition)", "runningErr != nil"},
 	}},
 	{"R26", "Appends take the space of a restored chain's copy", testID{"test/rules", "TestRestoredChainKeepsTheSpaceThatItsCopyNeeds"}, []edit{
-		{"server/manager/capacity.go", "chain == nil || chain.Gap == nil", "true"},
+		{"server/manager/capacity.go", "chain == nil || missingBytes == nil", "chain == nil || chain.Gap != nil || missingBytes == nil"},
 	}},
 	{"R28", "A site's authority is judged by the clocks", testID{"test/rules", "TestR28SiteNeedsAnotherAuthorityWhateverTheClocksSay"}, []edit{
 		{"mirror/agent/metadata.go", "range unstored {", "range unstored[:0] {"},

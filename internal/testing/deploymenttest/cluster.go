@@ -46,6 +46,8 @@ type Config struct {
 	IsReclassified bool
 	// HasUnfinishedUpgrade gives the cluster the map that cluster.OldestSupportedRelease would have created.
 	HasUnfinishedUpgrade bool
+	// DisablesScrubber leaves damage for the test's own command to find, however long that takes.
+	DisablesScrubber bool
 }
 
 // Cluster is a running, secure deployment. Its methods fail the test on an error.
@@ -113,8 +115,11 @@ func (c *Cluster) JoinPath(elements ...string) string {
 func (c *Cluster) Init() {
 	c.t.Helper()
 	var file strings.Builder
-	fmt.Fprintf(&file, "name = 'test'\nspares = %d\n[server]\nreserve = '4MiB'\npack-size = '1MiB'\n[registry]\nport = %d\ndirectory = %q\nhosts = [%s]\n",
-		c.Config.SpareCount, c.basePort, c.JoinPath("registry"), strings.Repeat("'h0',", c.Config.RegistryCount))
+	fmt.Fprintf(&file, "name = 'test'\nspares = %d\n[server]\nreserve = '4MiB'\npack-size = '1MiB'\n", c.Config.SpareCount)
+	if c.Config.DisablesScrubber {
+		file.WriteString("scrub-rate = '0'\n")
+	}
+	fmt.Fprintf(&file, "[registry]\nport = %d\ndirectory = %q\nhosts = [%s]\n", c.basePort, c.JoinPath("registry"), strings.Repeat("'h0',", c.Config.RegistryCount))
 	logDisks := []string{c.JoinPath(fmt.Sprintf("disk{1..%d}", c.Config.DiskCount))}
 	var archiveDisks []string
 	switch {
