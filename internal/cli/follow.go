@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"strings"
@@ -39,7 +40,8 @@ func (c *listCommand) followObjects(env *environment, times timerange.Range) err
 	}
 	var position client.ObjectPosition
 	output := newBlobOutput(env.stdout, c.JSON, true, "")
-	output.savedPosition, output.needsConfirmations = &position, c.Confirm
+	selection := objectSelection{c.Include, times.Since, *cmp.Or(c.Since, new(""))}
+	output.savedPosition, output.needsConfirmations = &selectedPosition{&position, selection}, c.Confirm
 	ctx, release, err := output.openPosition(env, c.PositionFile)
 	if err != nil {
 		return err

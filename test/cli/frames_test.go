@@ -238,7 +238,8 @@ func testNewObjects(s *shell) {
 		testutil.RequireNoError(s, follower.Process.Signal(syscall.SIGTERM))
 		follower.requireSuccess()
 	}
-	s.newCommand("ls", "-r", "other/", "--follow", "--position-file", "position.json").requireFailure("invalid argument", `"runs/"`)
+	s.newCommand("ls", "-r", "runs/", "--follow", "--include", "*.not", "--position-file", "position.json").requireFailure("invalid argument", `"DONE"`)
+	s.newCommand("ls", "-r", "other/", "--follow", "--include", "DONE", "--position-file", "position.json").requireFailure("invalid argument", `"runs/"`)
 	s.newCommand("cat", "runs", "--position-file", "position.json").requireFailure("invalid argument", "version")
 	s.newCommand("ls", "runs/", "--follow").requireFailure("invalid argument", "-r")
 	s.newCommand("ls", "-r", "runs/", "--include", "DONE").requireFailure("invalid argument", "--follow")
