@@ -57,7 +57,6 @@ var openBugs = []bug{
 	{id: "zarr-2", script: "python_s3_open_format2_array_reads_zeros", isSlow: true, needs: "s3fs"},
 	{id: "zarr-3", script: "python_s3fs_listing_cache_hides_lost_chunks", isSlow: true, needs: "s3fs"},
 	{id: "zarr-4", script: "python_zarr_mount_reads_lost_chunks_as_zeros", isSlow: true, needs: "s3fs fuse rclone"},
-	{id: "growth-5", script: "clients_sync_many_files_exceeds_memory_limit", isSlow: true},
 	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
 	{id: "rebuild-1", script: "operator_rebuild_lost_refused_after_restart", isSlow: true},
 	{id: "unstarted-1", script: "ledger2_unstarted_chain_blocks_reads_without_registry", isSlow: true},

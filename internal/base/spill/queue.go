@@ -20,3 +20,6 @@ func (q *Queue) Read(data []byte) {
 
 // Rewind makes Read start again at the first byte.
 func (q *Queue) Rewind() { q.readOffset = 0 }
+
+// Peek fills data with the bytes that follow the next offset ones, and removes none.
+func (q *Queue) Peek(data []byte, offset int64) { q.readAt(data, q.readOffset+offset) }

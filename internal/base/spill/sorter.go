@@ -2,6 +2,7 @@ package spill
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"slices"
 )
 
@@ -9,9 +10,11 @@ import (
 const (
 	runBufferEntries = 256
 	runBufferBytes   = 20 << 10
+	// Each entry follows its length.
+	lengthBytes = 2
 )
 
-// Format encodes entries in up to SizeBytes each, which is at most 255.
+// Format encodes entries in up to SizeBytes each, which is at most 16 KiB.
 type Format[T any] struct {
 	SizeBytes int
 	Append    func(data []byte, entry *T) []byte
@@ -53,10 +56,9 @@ func (s *Sorter[T]) writeRun() {
 	for entries := range slices.Chunk(s.entries, runBufferEntries) {
 		data = data[:0]
 		for index := range entries {
-			// Each entry follows its length.
 			start := len(data)
-			data = s.format.Append(append(data, 0), &entries[index])
-			data[start] = byte(len(data) - start - 1)
+			data = s.format.Append(append(data, 0, 0), &entries[index])
+			binary.LittleEndian.PutUint16(data[start:], uint16(len(data)-start-lengthBytes))
 		}
 		s.writeAt(data, s.sizeBytes)
 		s.sizeBytes += int64(len(data))
@@ -112,7 +114,7 @@ type run[T any] struct {
 
 // advanceRun replaces r.head, and returns false at the end and after a failure.
 func (s *Sorter[T]) advanceRun(r *run[T]) bool {
-	if len(r.unread) <= s.format.SizeBytes && r.offset < r.end {
+	if len(r.unread) < lengthBytes+s.format.SizeBytes && r.offset < r.end {
 		if r.buffer == nil {
 			r.buffer = make([]byte, runBufferBytes)
 		}
@@ -125,8 +127,8 @@ func (s *Sorter[T]) advanceRun(r *run[T]) bool {
 	if len(r.unread) == 0 || s.err != nil {
 		return false
 	}
-	end := 1 + int(r.unread[0])
-	r.head = s.format.Decode(r.unread[1:end])
+	end := lengthBytes + int(binary.LittleEndian.Uint16(r.unread))
+	r.head = s.format.Decode(r.unread[lengthBytes:end])
 	r.unread = r.unread[end:]
 	return true
 }

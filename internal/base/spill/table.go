@@ -10,7 +10,7 @@ type Table[T any] struct {
 	count   uint64
 }
 
-// NewTable returns an empty table that holds the locations of memoryLimit entries in memory.
+// NewTable returns an empty table for entries of up to 255 bytes. It holds the locations of memoryLimit entries in memory.
 func NewTable[T any](format Format[T], memoryLimit int) *Table[T] {
 	return &Table[T]{format: format, indexes: NewMap(memoryLimit)}
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -28,7 +27,7 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 			}
 		}
 		if files != nil {
-			var contents fingerprintSet
+			var contents *fingerprintSet
 			err := s.storeRun(ctx, files)
 			if err != nil {
 				err = fmt.Errorf("the marker is not stored: %w", err)
@@ -36,8 +35,7 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 				err = fmt.Errorf("the marker is stored, but %w", err)
 			} else {
 				_ = os.Remove(s.index.file.Name()) // A state file that stays is harmless.
-				maps.Copy(files, contents)
-				s.summary.storedFiles = files.computeDigest()
+				s.summary.storedFiles = computeDigest(files, contents)
 				return nil
 			}
 			if !errors.Is(err, errTreeChanged) {
@@ -65,7 +63,7 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 
 // storeRun lists the tree, claims NAME for that list, and binds its names. It fails with
 // errTreeChanged if the tree differs from settledFiles before the marker is stored.
-func (s *syncer) storeRun(ctx context.Context, settledFiles fingerprintSet) error {
+func (s *syncer) storeRun(ctx context.Context, settledFiles *fingerprintSet) error {
 	s.forgetProblems()
 	if err := s.checkRules(s.warn); err != nil {
 		return err
@@ -78,7 +76,7 @@ func (s *syncer) storeRun(ctx context.Context, settledFiles fingerprintSet) erro
 		return err
 	}
 	// The gate has seen a marker among settledFiles, so listRun has reported why it is omitted.
-	if !slices.ContainsFunc(list.files, func(file listedFile) bool { return s.gate.isMarker(file.Path) }) {
+	if !list.hasMarker {
 		return cmp.Or(s.findProblem(StatusFailed), errTreeChanged)
 	}
 	if err := s.excuseRefusal(ctx, list, s.claim(ctx, list)); err != nil {
@@ -90,10 +88,10 @@ func (s *syncer) storeRun(ctx context.Context, settledFiles fingerprintSet) erro
 
 // bindNames reads every file of the claimed list again and stores it. The marker is stored last,
 // and only if each other name holds its file's bytes.
-func (s *syncer) bindNames(ctx context.Context, settledFiles fingerprintSet) error {
+func (s *syncer) bindNames(ctx context.Context, settledFiles *fingerprintSet) error {
 	var last []listedFile
 	err := s.bindFiles(ctx, func(yield func(listedFile) bool) {
-		for _, file := range s.claimed.files {
+		for file := range s.claimed.listFiles() {
 			if s.gate.isStoredLast(file.Path) {
 				last = append(last, file)
 			} else if !yield(file) {
@@ -113,18 +111,18 @@ func (s *syncer) bindNames(ctx context.Context, settledFiles fingerprintSet) err
 	}
 	slices.SortFunc(last, func(a, b listedFile) int { return cmp.Compare(rank(a), rank(b)) })
 	if err == nil && len(last) > 1 {
-		err = s.checkNames(ctx, last, true)
+		err = s.checkNames(ctx, slices.Values(last), true)
 	}
 	for index := 0; err == nil && index < len(last); index++ {
 		// With a pattern such as "done/*", most of the tree precedes the marker here.
 		if index > 0 && s.gate.isMarker(last[index].Path) && !s.gate.isMarker(last[index-1].Path) {
 			err = s.checkUnchanged(ctx, settledFiles, s.claimed.findDigest)
 		}
-		if err == nil {
+		if err = cmp.Or(s.claimed.checkReads(), err); err == nil {
 			err = s.bindFiles(ctx, slices.Values(last[index:index+1]))
 		}
 	}
-	return err
+	return cmp.Or(s.claimed.checkReads(), err)
 }
 
 // newEntry returns an entry whose reader fails unless it has the version and the digest of file.
@@ -149,10 +147,7 @@ func (s *syncer) bindFiles(ctx context.Context, files iter.Seq[listedFile]) erro
 }
 
 func (s *syncer) bindFile(ctx context.Context, group *transfer.Group, entry transfer.Entry) {
-	s.mutex.Lock()
-	isBound := s.bound.contains(entry)
-	s.mutex.Unlock()
-	if isBound {
+	if s.bound.contains(entry) {
 		return
 	}
 	switch result, err := s.putEntry(ctx, entry, s.formatName(entry.Path)); {
@@ -164,9 +159,7 @@ func (s *syncer) bindFile(ctx context.Context, group *transfer.Group, entry tran
 	case err != nil:
 		s.report(newProblem(entry, StatusFailed, err))
 	default:
-		s.mutex.Lock()
 		s.bound.add(entry)
-		s.mutex.Unlock()
 		s.report(result)
 	}
 }

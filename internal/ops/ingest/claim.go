@@ -7,11 +7,13 @@ package ingest
 // Lists are write-once objects, so of two runs that race for the next index, one gets it.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path"
 
@@ -111,15 +113,15 @@ func (s *syncer) planClaim(ctx context.Context, list *listing) (index int, lists
 	index, lists, err = s.selectListIndex(ctx, list)
 	// The names of a stored list were checked before it was stored.
 	if err == nil && index == lists.count {
-		err = s.checkConflicts(ctx, list.files)
+		err = s.checkConflicts(ctx, list.listFiles())
 	}
-	return index, lists, err
+	return index, lists, cmp.Or(list.checkReads(), err)
 }
 
 // checkConflicts applies transfer.Copier.CheckName to files.
-func (s *syncer) checkConflicts(ctx context.Context, files []listedFile) error {
+func (s *syncer) checkConflicts(ctx context.Context, files iter.Seq[listedFile]) error {
 	group, ctx := s.Copier.NewGroup(ctx)
-	for _, file := range files {
+	for file := range files {
 		isStarted := group.Go(0, func() {
 			if err := s.Copier.CheckName(ctx, s.tree, s.formatName(file.Path)); err != nil {
 				group.Stop(annotateFileError(file.Path, err))
@@ -137,7 +139,7 @@ func (s *syncer) selectListIndex(ctx context.Context, list *listing) (index int,
 	case err != nil:
 		return 0, lists, err
 	case lists.isMerged:
-		return 0, lists, s.checkNames(ctx, list.files, true)
+		return 0, lists, s.checkNames(ctx, list.listFiles(), true)
 	case lists.count == 0:
 		return 0, lists, nil
 	case lists.lastDigest == list.digest && list == listingWithoutMarker:
@@ -259,9 +261,9 @@ func (s *syncer) readSavedList(ctx context.Context, digest client.SHA256, decode
 }
 
 // checkNames fails with protocol.Written if the name of one of files holds other bytes or, unless allowsMissing, does not exist.
-func (s *syncer) checkNames(ctx context.Context, files []listedFile, allowsMissing bool) error {
+func (s *syncer) checkNames(ctx context.Context, files iter.Seq[listedFile], allowsMissing bool) error {
 	group, ctx := s.Copier.NewGroup(ctx)
-	for _, file := range files {
+	for file := range files {
 		isStarted := group.Go(0, func() {
 			name := s.formatName(file.Path)
 			stored, err := s.Copier.Client.StatObject(ctx, name)
@@ -291,7 +293,7 @@ func (s *syncer) excuseRefusal(ctx context.Context, list *listing, refusal error
 	if !errors.Is(refusal, protocol.Written) {
 		return refusal
 	}
-	if err := s.checkNames(ctx, list.files, false); !errors.Is(err, protocol.Written) {
+	if err := s.checkNames(ctx, list.listFiles(), false); !errors.Is(err, protocol.Written) {
 		return err
 	}
 	return refusal

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 	if err := r.checkRules(r.warn); err != nil {
 		return Summary{}, err
 	}
-	compared := fingerprintSet{}
+	compared := newFingerprintSet()
 	digests := &digestRecord{digests: map[fingerprint]client.SHA256{}}
 	group, groupContext := r.Copier.NewGroup(ctx)
 	var excludedCount int64
@@ -141,23 +142,23 @@ func (r *run) checkRoot() error {
 }
 
 // visitUnchanged fails with errTreeChanged unless the selected entries are exactly the expected ones, and visit accepts each.
-func (r *run) visitUnchanged(expected fingerprintSet, visit func(transfer.Entry) bool) error {
+func (r *run) visitUnchanged(expected *fingerprintSet, visit func(transfer.Entry) bool) error {
 	count := 0
 	for entry := range r.walk(".", nil, nil) {
 		if !expected.contains(entry) || !visit(entry) {
-			return fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path)
+			return cmp.Or(expected.checkFile(), fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path))
 		}
 		count++
 	}
-	if count != len(expected) {
-		return fmt.Errorf("%w: it has %d files, and had %d", errTreeChanged, count, len(expected))
+	if count != expected.summarize().count {
+		return fmt.Errorf("%w: it has %d files, and had %d", errTreeChanged, count, expected.summarize().count)
 	}
 	return nil
 }
 
 // checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
 // No task may be running.
-func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet, findDigest digestFinder) error {
+func (r *run) checkUnchanged(ctx context.Context, expected *fingerprintSet, findDigest digestFinder) error {
 	group, ctx := r.Copier.NewGroup(ctx)
 	err := r.visitUnchanged(expected, func(entry transfer.Entry) bool {
 		return entry.Err == nil && group.Go(0, func() { r.confirmFile(ctx, group, entry, findDigest) })

@@ -91,6 +91,7 @@ func (s *syncer) follow(ctx context.Context) error {
 	for entry := range s.walk(".", watcher.watchDirectory, nil) {
 		if file := f.observe(entry, 0); file != nil {
 			f.startIfSettled(entry, file)
+			f.waitForPendingFiles()
 		}
 		if ctx.Err() != nil {
 			break
@@ -112,6 +113,18 @@ func (s *syncer) follow(ctx context.Context) error {
 	close(f.uploadQueue)
 	dispatcher.Wait()
 	return group.Wait()
+}
+
+// waitForPendingFiles bounds the files that a single pass lets settle at once.
+func (f *follower) waitForPendingFiles() {
+	isFull := func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return len(f.pending) >= maxMemoryFiles
+	}
+	for !f.config.IsWatching && isFull() && sleep(f.ctx, tickInterval) == nil {
+		f.startSettledFiles()
+	}
 }
 
 // startUploads returns once uploadQueue is closed and empty.
@@ -147,6 +160,9 @@ func (f *follower) observe(entry transfer.Entry, probeDelay time.Duration) *pend
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	file := f.pending[entry.Path]
+	if file == nil && f.config.IsWatching && len(f.pending) >= maxMemoryFiles {
+		return nil // A later scan finds it.
+	}
 	if file == nil {
 		file = &pendingFile{}
 		f.pending[entry.Path] = file
@@ -285,11 +301,13 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 		f.index.add(entry)
 		f.report(result)
 	}
+	// Without its index, a watching Sync would store every file again and again.
+	if indexError := f.index.members.checkFile(); indexError != nil {
+		f.group.Stop(indexError)
+	}
 	if err == nil && f.gate == nil && !f.config.IsWatching {
-		f.mutex.Lock()
 		f.bound.add(entry)
 		f.bound.add(transfer.Entry{Path: entry.Path, Version: entry.Version})
-		f.mutex.Unlock()
 	}
 	// Without a marker, every version that settles must be stored.
 	if f.gate != nil && (err == nil || errors.Is(err, transfer.ErrSourceChanged)) {

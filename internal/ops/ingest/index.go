@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 )
 
@@ -31,21 +32,71 @@ func computeFingerprint(scope string, entry transfer.Entry) fingerprint {
 	return fingerprint(digest[:len(fingerprint{})])
 }
 
-// fingerprintSet holds versions of files, in about 30 bytes each.
-type fingerprintSet map[fingerprint]struct{}
-
-func (s fingerprintSet) add(entry transfer.Entry) { s[computeFingerprint("", entry)] = struct{}{} }
-
-func (s fingerprintSet) contains(entry transfer.Entry) bool {
-	_, isMember := s[computeFingerprint("", entry)]
-	return isMember
+// fingerprintSet holds versions of files, in about 50 bytes each, and beyond maxMemoryFiles in a temporary file. After a
+// failure of that, it may lack members. It is safe for concurrent use.
+type fingerprintSet struct {
+	mutex   sync.Mutex
+	members *spill.Map
+	summary setSummary
 }
 
-// computeDigest returns equal values for equal sets. The value for an empty set is not zero.
-func (s fingerprintSet) computeDigest() fingerprint {
+// setSummary is equal for equal sets.
+type setSummary struct {
+	count int
+	// sum is the exclusive or of the members.
+	sum fingerprint
+}
+
+func newFingerprintSet() *fingerprintSet {
+	return &fingerprintSet{members: spill.NewMap(maxMemoryFiles)}
+}
+
+func (s *fingerprintSet) add(entry transfer.Entry) { s.addFingerprint(computeFingerprint("", entry)) }
+
+func (s *fingerprintSet) contains(entry transfer.Entry) bool {
+	return s.hasFingerprint(computeFingerprint("", entry))
+}
+
+func (s *fingerprintSet) addFingerprint(member fingerprint) (isNew bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isNew = s.members.Get(member) == 0; isNew {
+		s.members.Set(member, 1)
+		s.summary.count++
+		subtle.XORBytes(s.summary.sum[:], s.summary.sum[:], member[:])
+	}
+	return isNew
+}
+
+func (s *fingerprintSet) hasFingerprint(member fingerprint) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.members.Get(member) != 0
+}
+
+// summarize takes a nil set for an empty one.
+func (s *fingerprintSet) summarize() setSummary {
+	if s == nil {
+		return setSummary{}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.summary
+}
+
+// checkFile returns the first failure of the temporary file.
+func (s *fingerprintSet) checkFile() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.members.Err()
+}
+
+// computeDigest returns equal values for equal unions of disjoint sets. The value for an empty one is not zero.
+func computeDigest(sets ...*fingerprintSet) fingerprint {
 	digest := fingerprint{1}
-	for member := range s {
-		subtle.XORBytes(digest[:], digest[:], member[:])
+	for _, set := range sets {
+		sum := set.summarize().sum
+		subtle.XORBytes(digest[:], digest[:], sum[:])
 	}
 	return digest
 }
@@ -55,11 +106,9 @@ func (s fingerprintSet) computeDigest() fingerprint {
 // name and the mode. So damaged or foreign bytes match no file, and a lost entry costs one read.
 // It is safe for concurrent use.
 type index struct {
-	scope string
-
-	mutex   sync.Mutex
+	scope   string
 	file    *os.File
-	members map[fingerprint]struct{}
+	members *fingerprintSet
 }
 
 func openIndex(path string) (*index, error) {
@@ -67,7 +116,7 @@ func openIndex(path string) (*index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := &index{scope: path, file: file, members: map[fingerprint]struct{}{}}
+	x := &index{scope: path, file: file, members: newFingerprintSet()}
 	var member fingerprint
 	reader := bufio.NewReader(file)
 	for sizeBytes := int64(0); ; sizeBytes += int64(len(member)) {
@@ -75,27 +124,19 @@ func openIndex(path string) (*index, error) {
 			if count > 0 {
 				_ = os.Truncate(path, sizeBytes) // A torn entry would misalign the later ones.
 			}
-			return x, nil
+			return x, x.members.checkFile()
 		}
-		x.members[member] = struct{}{}
+		x.members.addFingerprint(member)
 	}
 }
 
 // setLosses hides the entries that were added under another result of fetchLossDigest. No other call may overlap with it.
 func (x *index) setLosses(losses string) { x.scope = x.file.Name() + losses }
 
-func (x *index) isEmpty() bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return len(x.members) == 0
-}
+func (x *index) isEmpty() bool { return x.members.summarize().count == 0 }
 
 func (x *index) contains(entry transfer.Entry) bool {
-	member := computeFingerprint(x.scope, entry)
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	_, isMember := x.members[member]
-	return isMember
+	return x.members.hasFingerprint(computeFingerprint(x.scope, entry))
 }
 
 // add records entry with and without its digest, since a listing has none.
@@ -106,10 +147,7 @@ func (x *index) add(entry transfer.Entry) {
 }
 
 func (x *index) addFingerprint(member fingerprint) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if _, isMember := x.members[member]; !isMember {
-		x.members[member] = struct{}{}
+	if x.members.addFingerprint(member) {
 		_, _ = x.file.Write(member[:]) // A lost entry costs only time.
 	}
 }

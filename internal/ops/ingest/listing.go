@@ -9,10 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
 	"github.com/rivenmoor/chainstore/internal/format/runlist"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -29,8 +29,9 @@ type listedFile struct {
 
 // listing is the content of one list object. It is immutable.
 type listing struct {
-	// files are sorted by path. They are nil for a run without a marker.
-	files []listedFile
+	// fileList is empty for a run without a marker.
+	fileList
+	hasMarker bool
 	// digest covers the encoded list.
 	digest client.SHA256
 }
@@ -42,11 +43,7 @@ func (l *listing) find(path string) (file listedFile, isListed bool) {
 	if l == nil {
 		return listedFile{}, false
 	}
-	index, isListed := slices.BinarySearchFunc(l.files, path, func(file listedFile, path string) int { return cmp.Compare(file.Path, path) })
-	if !isListed {
-		return listedFile{}, false
-	}
-	return l.files[index], true
+	return l.findFile(path)
 }
 
 // findDigest returns the digest of entry, if l has that version of it.
@@ -60,13 +57,14 @@ func (l *listing) encode(w io.Writer) error {
 		_, err := io.WriteString(w, runlist.WithoutMarker)
 		return err
 	}
-	return runlist.Encode(w, func(yield func(runlist.File) bool) {
-		for _, file := range l.files {
+	err := runlist.Encode(w, func(yield func(runlist.File) bool) {
+		for file := range l.listFiles() {
 			if !yield(file.File) {
 				return
 			}
 		}
 	})
+	return cmp.Or(err, l.checkReads())
 }
 
 // pipeOutput passes the output of write to read, so that a list of a million files is never in memory as text.
@@ -82,6 +80,8 @@ func pipeOutput(write func(io.Writer) error, read func(io.Reader) error) error {
 // listRun hashes the selected files. It passes those that can have no name to onUnstorable, and omits them.
 func (s *syncer) listRun(ctx context.Context, onUnstorable func(transfer.Entry, error)) (*listing, error) {
 	list := &listing{}
+	sorter := spill.NewSorter(listedFileFormat, comparePaths, maxMemoryFiles)
+	defer sorter.Close()
 	var mutex sync.Mutex
 	group, ctx := s.Copier.NewGroup(ctx)
 	for entry := range s.walk(".", nil, nil) {
@@ -94,7 +94,8 @@ func (s *syncer) listRun(ctx context.Context, onUnstorable func(transfer.Entry, 
 			default:
 				mutex.Lock()
 				defer mutex.Unlock()
-				list.files = append(list.files, listedFile{runlist.File{Path: entry.Path, SHA256: digest}, entry.Version})
+				sorter.Add(listedFile{runlist.File{Path: entry.Path, SHA256: digest}, entry.Version})
+				list.hasMarker = list.hasMarker || s.gate.isMarker(entry.Path)
 			}
 		})
 		if !isStarted {
@@ -104,7 +105,9 @@ func (s *syncer) listRun(ctx context.Context, onUnstorable func(transfer.Entry, 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(list.files, func(a, b listedFile) int { return cmp.Compare(a.Path, b.Path) })
+	if err := list.fill(sorter); err != nil {
+		return nil, err
+	}
 	hash := sha256.New()
 	err := list.encode(hash)
 	list.digest = client.SHA256(hash.Sum(nil))
@@ -130,14 +133,14 @@ func (s *syncer) computeDigest(ctx context.Context, entry transfer.Entry) (clien
 
 // checkListing fails with errTreeChanged unless the tree is still settledFiles, and list has its versions.
 // All files of list have then existed at one time.
-func (s *syncer) checkListing(list *listing, settledFiles fingerprintSet) error {
-	for _, file := range list.files {
+func (s *syncer) checkListing(list *listing, settledFiles *fingerprintSet) error {
+	for file := range list.listFiles() {
 		if !settledFiles.contains(transfer.Entry{Path: file.Path, Version: file.version}) {
 			return fmt.Errorf("%w: %q is new or modified", errTreeChanged, file.Path)
 		}
 	}
-	if len(list.files)+len(s.problems) != len(settledFiles) {
-		return fmt.Errorf("%w: it has %d files, and had %d", errTreeChanged, len(list.files)+len(s.problems), len(settledFiles))
+	if list.count+len(s.problems) != settledFiles.summarize().count {
+		return fmt.Errorf("%w: it has %d files, and had %d", errTreeChanged, list.count+len(s.problems), settledFiles.summarize().count)
 	}
 	return s.visitUnchanged(settledFiles, func(transfer.Entry) bool { return true })
 }

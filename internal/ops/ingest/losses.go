@@ -75,7 +75,7 @@ func (s *syncer) applyLosses(ctx context.Context) error {
 	if err != nil || losses == s.losses {
 		return err
 	}
-	s.losses, s.bound, s.refusal = losses, fingerprintSet{}, nil
+	s.losses, s.bound, s.refusal = losses, newFingerprintSet(), nil
 	s.hasClaimed.Store(false)
 	s.index.setLosses(losses)
 	return nil

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -32,13 +31,13 @@ type markerGate struct {
 
 	// files is the tree at the last check, and has had no change and no writer at any check since quietStart.
 	// That is a time of the local clock, because the clock of a file server may be slow.
-	files                     fingerprintSet
+	files                     *fingerprintSet
 	quietStart, nextCheckTime time.Time
 	flushTime                 time.Time
 	// resumedQuietStart is the quietStart of the suspended pass that this one continues, or zero.
 	resumedQuietStart time.Time
 	// contents is the result of listContents at quietStart.
-	contents fingerprintSet
+	contents *fingerprintSet
 	// obstacle says why the gate is closed.
 	obstacle error
 }
@@ -119,7 +118,7 @@ func computeGatePause(start time.Time) time.Duration {
 }
 
 // check returns the files of the tree if the gate is open, and else nil. It can be called often.
-func (g *markerGate) check(ctx context.Context) fingerprintSet {
+func (g *markerGate) check(ctx context.Context) *fingerprintSet {
 	start := time.Now()
 	if start.Before(g.nextCheckTime) {
 		return nil
@@ -132,9 +131,9 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		return nil
 	}
 	g.resume(files)
-	isChanged := g.files == nil || !maps.Equal(files, g.files)
-	if !isChanged && len(g.contents) > 0 && start.Sub(g.quietStart) >= g.config.SettleTime {
-		isChanged = !maps.Equal(g.listContents(ctx), g.contents)
+	isChanged := g.files == nil || files.summarize() != g.files.summarize()
+	if !isChanged && g.contents.summarize().count > 0 && start.Sub(g.quietStart) >= g.config.SettleTime {
+		isChanged = g.listContents(ctx).summarize() != g.contents.summarize()
 	}
 	if isChanged {
 		g.flush()
@@ -150,11 +149,11 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 }
 
 // listContents omits a file that it cannot read, which surveyTree or the pass that binds the names reports.
-func (g *markerGate) listContents(ctx context.Context) fingerprintSet {
+func (g *markerGate) listContents(ctx context.Context) *fingerprintSet {
 	if g.config.SettleTime == 0 {
 		return nil
 	}
-	contents := fingerprintSet{}
+	contents := newFingerprintSet()
 	for entry := range g.walkContents(ctx) {
 		if entry.Err == nil {
 			contents.add(entry)
@@ -170,7 +169,7 @@ func (g *markerGate) flush() {
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
-func (g *markerGate) waitUntilSettled(ctx context.Context) (files fingerprintSet, err error) {
+func (g *markerGate) waitUntilSettled(ctx context.Context) (files *fingerprintSet, err error) {
 	quietStart := cmp.Or(g.resumedQuietStart, g.quietStart)
 	for files == nil && g.quietStart.Equal(quietStart) && errors.Is(g.obstacle, errTreeNotSettled) {
 		if g.suspend() {
@@ -194,7 +193,7 @@ func (g *markerGate) close(obstacle error, nextCheckTime time.Time) {
 
 // surveyTree fails if the marker is missing, or a file has vanished or may have a writer.
 // It leaves links and special files to the pass that binds the names.
-func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, err error) {
+func (g *markerGate) surveyTree(ctx context.Context) (files *fingerprintSet, err error) {
 	if err := g.checkMarker(); err != nil {
 		return nil, err
 	}
@@ -206,7 +205,7 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, err 
 			return nil, err
 		}
 	}
-	files = fingerprintSet{}
+	files = newFingerprintSet()
 	group, _ := g.Copier.NewGroup(ctx)
 	probe := func(batch []transfer.Entry) bool {
 		return group.Go(0, func() {
@@ -232,7 +231,7 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, err 
 		batch = nil
 	}
 	probe(batch)
-	err = group.Wait()
+	err = cmp.Or(group.Wait(), files.checkFile())
 	if err == nil && !isMarkerListed {
 		err = fmt.Errorf("the marker %q has vanished, or lies in an excluded or unreadable directory", *g.candidate.Load())
 	}

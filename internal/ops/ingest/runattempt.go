@@ -77,7 +77,7 @@ type treeScan struct {
 func scanTree(ctx context.Context, config SyncConfig) (scan treeScan, err error) {
 	err = withSyncer(config, func(s *syncer) error {
 		scan.rootInfo = s.tree.RootInfo()
-		files := fingerprintSet{}
+		files := newFingerprintSet()
 		for entry := range s.walkContents(ctx) {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -105,7 +105,7 @@ func scanTree(ctx context.Context, config SyncConfig) (scan treeScan, err error)
 				scan.markerPath = entry.Path
 			}
 		}
-		scan.digest = files.computeDigest()
+		scan.digest = computeDigest(files)
 		return nil
 	})
 	return scan, err

@@ -17,7 +17,7 @@ type suspension struct {
 	// quietStart is zero unless a pass is suspended.
 	quietStart time.Time
 	files      fingerprint
-	contents   fingerprintSet
+	contents   *fingerprintSet
 }
 
 // suspend reports whether the pass is to end now. A resumed one does not.
@@ -26,18 +26,18 @@ func (g *markerGate) suspend() bool {
 	if state == nil || !state.isSlotNeeded.Load() || !g.resumedQuietStart.IsZero() {
 		return false
 	}
-	state.quietStart, state.files, state.contents = g.quietStart, g.files.computeDigest(), g.contents
+	state.quietStart, state.files, state.contents = g.quietStart, computeDigest(g.files), g.contents
 	return true
 }
 
 // resume continues the settle time of a suspended pass if files is still its tree.
-func (g *markerGate) resume(files fingerprintSet) {
+func (g *markerGate) resume(files *fingerprintSet) {
 	state := g.config.suspension
 	if state == nil || state.quietStart.IsZero() {
 		return
 	}
 	g.resumedQuietStart = state.quietStart
-	if state.files == files.computeDigest() {
+	if state.files == computeDigest(files) {
 		g.files, g.quietStart, g.contents = files, state.quietStart, state.contents
 	}
 	state.quietStart = time.Time{}

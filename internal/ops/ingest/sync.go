@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ type syncer struct {
 	// gate is nil without a marker.
 	gate *markerGate
 	// bound has the files that this process has stored or compared since the marker appeared, or in a single pass without one.
-	bound fingerprintSet
+	bound *fingerprintSet
 	// claimed is nil, or the last list whose files may get their names.
 	claimed *listing
 	// hasClaimed is true once this process has stored or confirmed a list.
@@ -68,7 +69,7 @@ type syncer struct {
 	claimMutex sync.Mutex
 	refusal    error
 
-	// mutex guards bound and the fields below.
+	// mutex guards the fields below.
 	mutex   sync.Mutex
 	pending map[string]*pendingFile
 	// uploadCounts says by hashPath how often a path was staged.
@@ -150,7 +151,7 @@ func (s *syncer) storeTree(ctx context.Context) error {
 }
 
 func newSyncer(r *run, config SyncConfig) (s *syncer, err error) {
-	s = &syncer{run: r, config: config, bound: fingerprintSet{}, pending: map[string]*pendingFile{}, uploadCounts: map[uint32]uint8{}}
+	s = &syncer{run: r, config: config, bound: newFingerprintSet(), pending: map[string]*pendingFile{}, uploadCounts: map[uint32]uint8{}}
 	for _, pattern := range config.TemporaryPatterns {
 		if err := s.temporary.addRule("--temporary", "- "+strings.ToLower(pattern)); err != nil {
 			return nil, protocol.Errorf(protocol.InvalidArgument, "--temporary: %v", err)
@@ -203,8 +204,8 @@ func (s *syncer) synchronize(ctx context.Context) error {
 // checkStored is the last step before a success. It fails with errTreeChanged for a selected file whose version is not
 // in stored, or whose content is not in s.bound. A file that has vanished has no bytes that are missing from the cluster.
 // It returns the results of walkContents.
-func (s *syncer) checkStored(ctx context.Context, stored fingerprintSet) (fingerprintSet, error) {
-	contents := fingerprintSet{}
+func (s *syncer) checkStored(ctx context.Context, stored *fingerprintSet) (*fingerprintSet, error) {
+	contents := newFingerprintSet()
 	for entry := range s.walkContents(ctx) {
 		if entry.Err == nil && !s.bound.contains(entry) && stored.contains(transfer.Entry{Path: entry.Path, Version: entry.Version}) {
 			entry.Err = errMappedWrite
@@ -212,11 +213,13 @@ func (s *syncer) checkStored(ctx context.Context, stored fingerprintSet) (finger
 		if entry.Err != nil && !errors.Is(entry.Err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%w: %q: %w", errTreeChanged, entry.Path, entry.Err)
 		}
-		contents.add(entry)
+		if entry.Err == nil {
+			contents.add(entry)
+		}
 	}
 	for entry := range s.walk(".", nil, nil) {
 		if !stored.contains(entry) && !errors.Is(entry.Err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path)
+			return nil, cmp.Or(stored.checkFile(), fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path))
 		}
 	}
 	return contents, nil
