@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"ops/ingest/listing.go", "CheckNewName(ctx, name); err != nil", "CheckNewName(ctx, name); false"},
 	}},
 	{"P1", "A refused run may create names", testID{"test/cli", "TestRunIdentity/subset_gets_no_marker"}, []edit{
-		{"ops/ingest/claim.go", "s.checkNames(ctx, list.files, false)", "s.checkNames(ctx, list.files, true)"},
+		{"ops/ingest/claim.go", "s.checkNames(ctx, list.listFiles(), false)", "s.checkNames(ctx, list.listFiles(), true)"},
 	}},
 	{"P1", "sync without a marker ignores a list", testID{"test/cli", "TestRunIdentity/modes_exclude_each_other"}, []edit{
 		{"ops/ingest/follow.go", "f.checkUploadWithoutMarker(f.ctx, name); err != nil", "f.checkUploadWithoutMarker(f.ctx, name); false"},
