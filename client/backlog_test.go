@@ -230,3 +230,22 @@ func TestBacklogWakesEachAppendOnlyNearItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestDeepBacklogLeavesAPausedHeadPromptly(t *testing.T) {
+	const appendCount, serviceTime, pauseStart, maxDelay = 3000, 2 * time.Millisecond, 2 * time.Second, 500 * time.Millisecond
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		home := m.warmUp(c)
+		for id, chain := range m.chains {
+			chain.isForgetful = true
+			m.limitWriteRate(id, serviceTime)
+		}
+		m.scheduler.After(pauseStart, func() { m.chains[home].servers[0].process.SetPaused(true) })
+		m.scheduler.After(pauseStart+maxDelay, func() {
+			if c.router.findAvoidanceStart(c.topology.findChain(uint32(home)), m.process.Now()).IsZero() && c.topology.findChain(uint32(home)).load.monitors[roleHead].suspicion.isZero() {
+				t.Errorf("no suspicion %v after the pause, expected one", maxDelay)
+			}
+		})
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) { m.appendText(c, "camera", blob) })
+	})
+}

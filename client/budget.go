@@ -31,6 +31,10 @@ type workBudget struct {
 // budgetClaim is one caller's position in the queue of a workBudget. The zero value is not waiting.
 type budgetClaim struct{ waitStart time.Time }
 
+// newUrgentClaim returns a claim that precedes all ordinary and all earlier urgent ones. The chain that
+// has fallen silent last is the likeliest to have a server that answers.
+func newUrgentClaim(now time.Time) budgetClaim { return budgetClaim{time.Unix(0, -now.UnixNano())} }
+
 // withdraw returns zero if expense is admitted, and otherwise the time for the next try.
 // claim is nil for background work, which no call waits for.
 func (b *workBudget) withdraw(expense placement.Expense, claim *budgetClaim, now time.Time) (retryTime time.Time) {
@@ -109,9 +113,14 @@ func (b *workBudget) deposit() {
 
 // isLinkProven reports whether some server has responded within linkProofLifetime.
 func (b *workBudget) isLinkProven(now time.Time) bool {
+	return b.measureSilence(now) < linkProofLifetime
+}
+
+// measureSilence returns the time since the last response of any server.
+func (b *workBudget) measureSilence(now time.Time) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return now.Sub(b.responseTime).Abs() < linkProofLifetime
+	return now.Sub(b.responseTime).Abs()
 }
 
 // isResponse reports whether a call that ended with err got a reply or a refusal from its server.

@@ -17,6 +17,9 @@ const (
 	// The client looks for a newer epoch once a server has been silent or stalled for 1/pollDelayDivisor of the failure
 	// timeout. Its chain removes it later, and a mere overload must not make every client connect to the other members.
 	pollDelayDivisor = 3
+	// A write that cannot move needs its probes only for that poll, so the first waits for 1/fixedProbeDivisor of
+	// the poll's delay, and for overloadDelayMultiple times the latest latency of its own chain.
+	fixedProbeDivisor = 3
 	// firstPollDelay applies while the client knows no epoch, since the server may have been removed long ago.
 	firstPollDelay = 200 * time.Millisecond
 	// The backoff between attempts in one epoch doubles. A newer epoch ends it at once.
@@ -161,6 +164,7 @@ func (e *exchange) finishCall(now time.Time) {
 			e.recordFailure(err, now)
 		case err == nil && e.hasNewerEpoch():
 			e.progress.settled = max(e.progress.settled, now.Sub(call.sendTime))
+			c.router.recordProjection(call.sendTime, now)
 		case err == nil:
 			e.failureTime = cmp.Or(e.failureTime, now)
 		}
@@ -185,6 +189,9 @@ func (e *exchange) finishCall(now time.Time) {
 	e.window.release(&e.slot, latency, now)
 	e.recordRateReceipt(now)
 	c.pool.budget.deposit()
+	if e.chain.poller.hasDialed.Load() {
+		e.chain.poller.hasDialed.Store(false)
+	}
 	c.pool.recordTransfer(call.conn.address, e.measureTransferBytes())
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
@@ -388,6 +395,10 @@ func (e *exchange) startAttempt(projection *cluster.Projection) {
 	conn := o.client.pool.acquireForTransfer(selectMember(projection, e.role).Address, e.measureTransferBytes())
 	e.call = o.client.pool.startOn(conn, admission.ExtractTag(o.ctx), requestType, prefix, payload.Share(), o.signal)
 	e.epoch = projection.Epoch
+	if e.class == classFixed && e.window != nil {
+		delay := max(e.probeDelay, e.pollDelay/fixedProbeDivisor, overloadDelayMultiple*e.window.findRecentLatency(e.call.sendTime))
+		e.probeDelay = min(delay, o.client.router.maxProbeDelay)
+	}
 }
 
 func (e *exchange) watchChain() pollOutcome {

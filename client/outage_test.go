@@ -157,3 +157,27 @@ func TestAppendFindsTheOnlyChainThatIsNotPaused(t *testing.T) {
 		})
 	}
 }
+
+func TestPollReplacesItsConnectionsToAllServersAfterAPowerLoss(t *testing.T) {
+	const pauseTime, lossTime, startTime, maxDelay = 5 * time.Second, 7 * time.Second, 8 * time.Second, 8 * time.Second
+	runMockWithLoad(t, 1, func(m *mockCluster, _ *Client) {
+		m.chains[0].projection = nil
+		// The servers' kernels acknowledge the last polls, so no retransmission finds that their connections are gone.
+		m.scheduler.After(pauseTime, func() { m.setPaused(true) })
+		for _, s := range m.chains[0].servers {
+			m.scheduler.After(lossTime, func() {
+				s.process.Kill()
+				s.host.PowerOff()
+			})
+			m.scheduler.After(startTime, s.start)
+		}
+		m.scheduler.After(startTime, func() { m.changeEpoch(0, 0, 1, 2) })
+		// The refreshes of the map try these endpoints first, and so prove no link.
+		endpoints := append(listAddresses(listServers(m.clusterMap)), "absent-0:1", "absent-1:1", "absent-2:1")
+		c, err := New(platform.Inject(Config{Endpoints: endpoints}, m.process, m.sockets))
+		m.requireSuccess(err)
+		if _, latency := m.appendText(c, "camera", "frame", Pinned()); latency > startTime+maxDelay {
+			t.Errorf("the receipt came %v after the restart, expected at most %v", latency-startTime, maxDelay)
+		}
+	})
+}

@@ -60,6 +60,8 @@ type poller struct {
 	answerDuration, lookupDuration atomic.Int64
 	// hasFreeDial exempts the next dial from admission by the budget, which the polls of a chain without a server would keep exhausted.
 	hasFreeDial atomic.Bool
+	// hasDialed is true if a call has waited for a dial since the chain's last successful request. The first is urgent.
+	hasDialed atomic.Bool
 }
 
 func (p *poller) getAnswerDuration() time.Duration { return time.Duration(p.answerDuration.Load()) }

@@ -66,8 +66,8 @@ func (p *probe) getCall() pooledCall { return pooledCall{p.call, p.conn, p.sendT
 // isExpired reports whether the request in flight of p has had probeTimeout on an open connection.
 func (s *pollSession) isExpired(p *probe, now time.Time) bool {
 	age := now.Sub(p.sendTime).Abs()
-	// A client without a map has no other connection that could prove its link.
-	mayReconnect := s.chain == nil || s.topology.pool.budget.isLinkProven(now)
+	// Without a map, or with a probe at every server, the client may have no other connection that could prove its link.
+	mayReconnect := s.chain == nil || len(s.probes) >= s.addressCount || s.topology.pool.budget.isLinkProven(now)
 	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && mayReconnect && p.getCall().isLost(probeTimeout)
 }
 
@@ -220,11 +220,20 @@ func (s *pollSession) chargeDial(isFree bool, now time.Time) (isCharged bool, re
 	if isFree || len(s.queue) == 0 || s.chain == nil && s.isAwaited || pool.hasSession(s.queue[0]) {
 		return false, time.Time{}
 	}
+	// A delay beyond every possible one means that the clock stepped back.
+	if delay := pool.findPollDialTime().Sub(now); delay > 0 && delay < 2*maxPollSpread {
+		return false, now.Add(min(delay, maxHedgeDelay))
+	}
 	var claim *budgetClaim
 	if s.isAwaited {
 		claim = &s.claim
+		if claim.waitStart.IsZero() && !s.hasDialed.Load() {
+			*claim = newUrgentClaim(now)
+		}
 	}
-	retryTime = pool.budget.withdraw(placement.Dial, claim, now)
+	if retryTime = pool.budget.withdraw(placement.Dial, claim, now); retryTime.IsZero() && claim != nil {
+		s.hasDialed.Store(true)
+	}
 	return retryTime.IsZero(), retryTime
 }
 
@@ -377,11 +386,17 @@ func (s *pollSession) closeProbe(p *probe) {
 	if s.chain == nil {
 		timeout = discoveryIdleTimeout
 	}
-	if p.call != nil {
-		body, _ := s.topology.pool.finish(p.getCall(), timeout)
+	switch pool := s.topology.pool; {
+	case p.call == nil:
+		pool.release(p.conn, timeout)
+	case pool.isShared(p.conn):
+		// The other users decide whether their connection is lost, since a new one would repeat their requests.
+		body, _ := p.call.Finish()
 		body.Release()
-	} else {
-		s.topology.pool.release(p.conn, timeout)
+		pool.release(p.conn, timeout)
+	default:
+		body, _ := pool.finish(p.getCall(), timeout)
+		body.Release()
 	}
 	s.probes = slices.DeleteFunc(s.probes, func(other *probe) bool { return other == p })
 }

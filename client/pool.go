@@ -65,6 +65,8 @@ type connectionPool struct {
 	chargedDials []pooledCall
 	// resumingProbe is the last probe whose connection got retransmissionLimit, if any.
 	resumingProbe pooledCall
+	// pollDialTime is the end of the last delayPolls.
+	pollDialTime time.Time
 }
 
 // connection is a pooled transport. connectionPool.mutex guards its other fields.

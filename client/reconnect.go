@@ -24,7 +24,7 @@ const (
 type resumption struct {
 	// isLimited is true while retransmissionLimit applies. Without it, TCP's backoff grows to minutes.
 	isLimited bool
-	// cutTime is the last time at which neither a server nor the peer's kernel answered, or zero. The connection has disconnectTimeout from then.
+	// cutTime is the last time at which no server answered, or zero. The connection's timeout starts then.
 	cutTime time.Time
 }
 
@@ -46,19 +46,23 @@ func (p *connectionPool) reviewConnection(probe pooledCall, state *resumption, n
 	if quietTime < disconnectTimeout {
 		return now.Add(disconnectTimeout - quietTime)
 	}
-	if stall := probe.MeasureStall(); isAcknowledged && stall < maxSilence {
-		return now.Add(maxSilence - stall)
-	}
-	if state.isLimited && !isAcknowledged && !isLinkProven {
+	// Neither the time before probe nor that of a cut shows anything about the connection.
+	stall := min(probe.MeasureStall(), quietTime)
+	if !isLinkProven && (isAcknowledged || state.isLimited) {
 		state.cutTime = now
-	} else if remaining := disconnectTimeout - now.Sub(state.cutTime).Abs(); remaining > 0 {
-		return now.Add(remaining)
+		stall = min(stall, p.budget.measureSilence(now))
+	} else {
+		stall = min(stall, now.Sub(state.cutTime).Abs())
 	}
+	// A new connection would wait for the same process, or for the client's own link.
 	timeout := disconnectTimeout
-	if !isLinkProven {
-		timeout = maxSilence // The client's own link is the likely fault.
+	if isAcknowledged || !isLinkProven {
+		timeout = maxSilence
 	}
-	if !probe.IsDone() && probe.isLost(timeout) {
+	if isAcknowledged && stall < timeout {
+		return now.Add(timeout - stall)
+	}
+	if !probe.IsDone() && stall >= timeout {
 		// No dial replaces the connection of a chain that only a search has examined.
 		if timeout == disconnectTimeout && p.isShared(probe.conn) {
 			p.budget.delayDials(now)
@@ -74,9 +78,37 @@ func (p *connectionPool) endResumption(probe pooledCall, state *resumption, isAn
 		probe.LimitRetransmissionTimeout(platform.DefaultRetransmissionLimit)
 		if isAnswered && p.areHandshakesScarce() {
 			p.abandonDials(0)
+			if !state.cutTime.IsZero() {
+				p.delayPolls()
+			}
 		}
 	}
 	*state = resumption{}
+}
+
+// delayPolls follows a cut of the client's own link, which explains the silence of every other chain. Their
+// connections resume within maxRetransmissionDelay, and their heads then have the backlogs of all clients to read.
+func (p *connectionPool) delayPolls() {
+	endTime := p.runtime.Now().Add(maxRetransmissionDelay + p.drawPollSpread())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pollDialTime = endTime
+}
+
+// findPollDialTime returns the time before which a poll opens no connection.
+func (p *connectionPool) findPollDialTime() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.pollDialTime
+}
+
+// drawPollSpread returns a random delay whose range grows with the number of the servers' clients.
+func (p *connectionPool) drawPollSpread() time.Duration {
+	spread := time.Duration(min(p.maxConnectionCount.Load(), int64(maxPollSpread/pollSpreadPerConnection))) * pollSpreadPerConnection
+	if spread < minPollSpread {
+		return 0
+	}
+	return time.Duration(p.runtime.Uint64() % uint64(spread))
 }
 
 // isShared reports whether conn has a user beside the caller.

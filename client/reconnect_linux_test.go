@@ -27,6 +27,8 @@ type cutConnection struct {
 	platform.System
 	// While isAnswering is true, a server seems to answer at the end of each platform.Sleep of the client.
 	isAnswering atomic.Bool
+	// clockOffset is the time.Duration by which the client's clock is ahead.
+	clockOffset atomic.Int64
 	pool        *connectionPool
 	server      net.Conn
 	probe       pooledCall
@@ -43,6 +45,8 @@ func (s answeringSignal) Wait(ctx context.Context, timeout time.Duration) bool {
 	defer func() { s.pool.budget.recordResult(nil, time.Now()) }()
 	return s.Signal.Wait(ctx, timeout)
 }
+
+func (c *cutConnection) Now() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) }
 
 func (c *cutConnection) NewSignal() platform.Signal {
 	if c.isAnswering.Load() {
@@ -151,5 +155,36 @@ func TestSilentConnectionIsReplacedOnlyAfterItHadTimeToResume(t *testing.T) {
 		if actual, expected := c.probe.IsDone(), delay == disconnectTimeout; actual != expected {
 			t.Errorf("%v after the cut: is_closed = %t, expected %t", delay, actual, expected)
 		}
+	}
+}
+
+func TestCutDoesNotCountAsTheSilenceOfASlowHead(t *testing.T) {
+	t.Parallel()
+	const cutDuration = 10 * time.Second
+	c := newCutConnection(t)
+	// The probe has waited for the head before the cut.
+	c.clockOffset.Store(int64(2 * maxSilence))
+	cutEnd := c.Now()
+	c.pool.budget.recordResult(nil, cutEnd.Add(-cutDuration))
+	c.pool.reviewConnection(c.probe, &c.state, cutEnd)
+	testutil.RequireNoError(t, controlSocket(t, c.server, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	}))
+	testutil.RequireNoError(t, platform.PollUntil(t.Context(), socketTimeout, func() error {
+		if !c.probe.IsAcknowledged() {
+			return errors.New("IsAcknowledged = false, expected true")
+		}
+		return nil
+	}))
+	for _, delay := range []time.Duration{maxSilence - time.Millisecond, maxSilence} {
+		c.pool.budget.recordResult(nil, cutEnd.Add(delay))
+		c.pool.reviewConnection(c.probe, &c.state, cutEnd.Add(delay))
+		if actual, expected := c.probe.IsDone(), delay == maxSilence; actual != expected {
+			t.Errorf("%v after the cut: is_closed = %t, expected %t", delay, actual, expected)
+		}
+	}
+	c.pool.endResumption(c.probe, &c.state, true)
+	if c.pool.findPollDialTime().Before(cutEnd.Add(maxRetransmissionDelay)) {
+		t.Errorf("polls may dial at %v, expected at least %v after %v", c.pool.findPollDialTime(), maxRetransmissionDelay, cutEnd)
 	}
 }

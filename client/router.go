@@ -92,9 +92,10 @@ type chainLoad struct {
 	avoidance         avoidance
 	nextRecoveryProbe time.Time
 	// pollTime, unless zero, is when the client looks for a successor of pollEpoch.
-	pollTime   time.Time
-	pollEpoch  uint64
-	congestion placement.ChainCongestion
+	pollTime    time.Time
+	pollEpoch   uint64
+	congestion  placement.ChainCongestion
+	receiptGaps placement.ReceiptGaps
 	// moveTime is when the waiting appends were last told to move.
 	moveTime time.Time
 	probes   [roleCount]probeState
@@ -210,13 +211,9 @@ func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time)
 
 // schedulePoll makes the client look for a newer epoch of a chain that its appends avoid.
 func (r *router) schedulePoll(chain *chainView, now time.Time) {
-	load, t := &chain.load, r.topology
+	load := &chain.load
 	if epoch := chain.projection.Load().ID().Number; load.pollTime.IsZero() || load.pollEpoch != epoch {
-		load.pollTime, load.pollEpoch = now, epoch
-		connectionCount := min(t.pool.maxConnectionCount.Load(), int64(maxPollSpread/pollSpreadPerConnection))
-		if spread := time.Duration(connectionCount) * pollSpreadPerConnection; spread >= minPollSpread {
-			load.pollTime = now.Add(time.Duration(t.runtime.Uint64() % uint64(spread)))
-		}
+		load.pollTime, load.pollEpoch = now.Add(r.topology.pool.drawPollSpread()), epoch
 	}
 	r.pollIfDue(chain, now)
 }
@@ -257,10 +254,11 @@ func (r *router) measureDialDelay(since time.Time, maxDelay time.Duration, now t
 func (r *router) recordReceipt(chain *chainView, class waiterClass, sizeBytes int, latency time.Duration, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if class == classSmallMovable && latency >= minOverloadLatency {
-		r.overloadTime, r.overloadDelay = now, max(r.measureOverloadDelay(now), min(overloadDelayMultiple*latency, placement.MaxLagDelay))
+	serverLatency := chain.load.receiptGaps.Observe(sizeBytes, latency, now)
+	if class == classSmallMovable && serverLatency >= minOverloadLatency {
+		r.overloadTime, r.overloadDelay = now, max(r.measureOverloadDelay(now), min(overloadDelayMultiple*serverLatency, placement.MaxLagDelay))
 	}
-	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
+	r.timers[roleHead].ObserveResponse(sizeBytes, serverLatency)
 	r.search.receiptChain, r.search.receiptTime = chain, now
 	r.standbyDials.RecordReceipt(sizeBytes + writeOverheadBytes)
 	if !chain.load.probes[roleHead].isSlow(now) {
@@ -277,6 +275,15 @@ func (r *router) recordReceipt(chain *chainView, class waiterClass, sizeBytes in
 	// The next chain is likely to need a connection.
 	if !r.topology.pool.budget.withdraw(placement.Dial, nil, now).IsZero() {
 		chain.load.congestion = placement.ChainCongestion{}
+	}
+}
+
+// recordProjection follows the answer to a request for a chain's first projection. A late one shows that an overload goes on.
+func (r *router) recordProjection(sendTime, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.measureOverloadDelay(sendTime) > 0 && now.Sub(sendTime) >= minOverloadLatency {
+		r.overloadTime = now
 	}
 }
 

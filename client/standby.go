@@ -101,7 +101,7 @@ func (f *failover) addStandby(now time.Time) bool {
 			unconnected = append(unconnected, chain)
 		case !f.router.isImpaired(chain, now):
 			added := standby{rank: rank, chain: chain}
-			chain.selectWindow(f.sizeBytes).enqueue(&added.slot, f.operation, f.sizeBytes)
+			chain.selectWindow(f.sizeBytes).enqueue(&added.slot, f.operation, f.sizeBytes, now)
 			f.standbys = append(f.standbys, added)
 			return true
 		}

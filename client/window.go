@@ -22,11 +22,19 @@ const (
 	// writes queue at a head for at most maxSmallWindowDelay.
 	maxWindowGrowth     = 4
 	maxSmallWindowDelay = time.Second
+	// At equal rates, the longest of many random backlogs would last several times as long as the mean one. So one that cannot
+	// move gets 1/fixedBacklogDivisor of its size instead of minWindowBytes. Any other waits in several windows, and
+	// gets minWindowBytes in each for every shareAgeStep of its age. See journal/keyed-backlog.md.
+	fixedBacklogDivisor       = 3
+	maxFixedShareBytes        = 24 << 10
+	shareAgeStep, maxShareAge = 2 * time.Second, 8 * time.Second
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
 	// A queue below minBacklogBytes does not justify a connection to another chain. Thousands of
 	// clients with a few queued appends each would spend more on connecting than on those.
 	minBacklogBytes = 20 << 10
+	// latencyLifetime is how long after the last progress the latency of a receipt predicts the next.
+	latencyLifetime = 5 * time.Second
 	// writeOverheadBytes is charged for the bookkeeping of each write.
 	writeOverheadBytes = 512
 )
@@ -47,10 +55,14 @@ type sendWindow struct {
 	slotCounts map[admission.Tag]int
 	// lastAdvance is the time of the last receipt, or of other progress of a write in flight.
 	lastAdvance time.Time
+	// busyStart is when a write last found none in flight.
+	busyStart time.Time
 	// activeTime is the time until lastAdvance in which a write was in flight that made progress or got a receipt.
 	activeTime time.Duration
 	// meanLatency rises faster than it falls.
 	meanLatency time.Duration
+	// lastLatency is that of the last receipt.
+	lastLatency time.Duration
 }
 
 // windowSlot is a write's share of a sendWindow, or its position in the queue. The zero
@@ -72,6 +84,8 @@ type windowWaiter struct {
 	startTime, queueTime time.Time
 	// isBalancing is true while the write looks for further queues without being notified.
 	isBalancing bool
+	// isFixed is false for a movable append and for its standbys.
+	isFixed bool
 	// sizeBytes becomes zero if the waiter is granted without bytes.
 	sizeBytes int
 	// index is the position in the heap, or -1 once the bytes are granted.
@@ -91,7 +105,27 @@ func newLargeWindow() sendWindow {
 
 // hasCapacity reports whether a write may start. It may overshoot the window.
 func (w *sendWindow) hasCapacity() bool {
-	return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes
+	return w.inFlightBytes < w.estimate.SizeBytes+max(w.minBytes, w.computeBacklogShare())
+}
+
+// computeBacklogShare returns the bytes that replace minWindowBytes for the present backlog.
+func (w *sendWindow) computeBacklogShare() (sizeBytes int) {
+	if w.countWaiters() == 0 {
+		return 0
+	}
+	oldest := (*w.selectOldestQueue())[0]
+	if oldest.isFixed {
+		return min(len(w.waiters)*oldest.sizeBytes/fixedBacklogDivisor, maxFixedShareBytes)
+	}
+	return int(minWindowBytes * min(w.lastAdvance.Sub(oldest.startTime), maxShareAge) / shareAgeStep)
+}
+
+// shrinkIfQuiet discards the estimate of a small window that has not advanced for long after start. Only a late receipt lowers
+// it otherwise, so in a pause all clients would fill windows of better times with writes that cannot move.
+func (w *sendWindow) shrinkIfQuiet(start, now time.Time) {
+	if w.minBytes == minWindowBytes && now.Sub(laterTime(start, w.lastAdvance)) > max(windowDelay, 2*w.meanLatency) {
+		w.estimate.SizeBytes = min(w.estimate.SizeBytes, initialWindowBytes)
+	}
 }
 
 // acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
@@ -101,7 +135,11 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 	defer w.mutex.Unlock()
 	slot.sizeBytes = payloadBytes + writeOverheadBytes
 	isCallersFirst := false
+	if w.inFlightBytes == 0 {
+		w.busyStart = now
+	}
 	if slot.waiter == nil {
+		w.shrinkIfQuiet(w.busyStart, now)
 		slot.tag = admission.ExtractTag(o.ctx)
 		isCallersFirst = w.addSlotCount(slot.tag, 1) == 1
 	}
@@ -111,6 +149,7 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 	case slot.waiter == nil:
 		hadBacklog := w.hasBacklogLocked()
 		w.addWaiter(slot, o, now)
+		slot.waiter.isFixed = !slot.isMovable
 		if !hadBacklog {
 			w.notifyBalancer()
 		}
@@ -128,9 +167,10 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 
 // enqueue queues the zero slot even if there is room, and notifies o once isGranted is true.
 // The caller must end with release.
-func (w *sendWindow) enqueue(slot *windowSlot, o *operation, payloadBytes int) {
+func (w *sendWindow) enqueue(slot *windowSlot, o *operation, payloadBytes int, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.shrinkIfQuiet(time.Time{}, now)
 	slot.sizeBytes = payloadBytes + writeOverheadBytes
 	slot.tag = admission.ExtractTag(o.ctx)
 	w.addSlotCount(slot.tag, 1)
@@ -185,6 +225,7 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	if latency > 0 {
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += max((latency-w.meanLatency)/4, (latency-w.meanLatency)/16)
+		w.lastLatency = latency
 		w.advance(now.Add(-latency), now)
 	}
 	w.addSlotCount(slot.tag, -1)
@@ -286,6 +327,16 @@ func (w *sendWindow) estimateHeadDelay(now time.Time) time.Duration {
 		return 0
 	}
 	return w.meanLatency
+}
+
+// findRecentLatency returns the latency of the last receipt, or zero after latencyLifetime.
+func (w *sendWindow) findRecentLatency(now time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now.Sub(w.lastAdvance).Abs() > latencyLifetime {
+		return 0
+	}
+	return w.lastLatency
 }
 
 func (w *sendWindow) getMeanLatency() time.Duration {

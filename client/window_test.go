@@ -54,3 +54,33 @@ func TestWindowReservesNoBytesForAWriteThatIsTooLate(t *testing.T) {
 		t.Errorf("inFlightBytes = %d, expected 0", window.inFlightBytes)
 	}
 }
+
+func TestWindowOfBetterTimesIsNotFilledDuringAPause(t *testing.T) {
+	const writeCount, interval, maxSentCount = 100, 100 * time.Millisecond, 6
+	window, start := newSmallWindow(), time.Now()
+	window.estimate.SizeBytes = 1 << 20
+	sentCount := 0
+	for index := range writeCount {
+		o := &operation{ctx: t.Context(), signal: platform.System{}.NewSignal()}
+		if window.acquire(&windowSlot{}, o, minWindowBytes, start.Add(time.Duration(index)*interval)) {
+			sentCount++
+		}
+	}
+	if sentCount > maxSentCount {
+		t.Errorf("%d writes were sent without a receipt, expected at most %d", sentCount, maxSentCount)
+	}
+}
+
+func TestOlderBacklogGetsALargerWindow(t *testing.T) {
+	for age, expected := range map[time.Duration]int{time.Second: 1, 5 * time.Second: 3, time.Hour: 4} {
+		start := time.Now()
+		window := sendWindow{minBytes: minWindowBytes, lastAdvance: start.Add(age)}
+		for range 10 {
+			o := &operation{ctx: t.Context(), signal: platform.System{}.NewSignal(), startTime: start}
+			window.enqueue(&windowSlot{}, o, minWindowBytes, window.lastAdvance)
+		}
+		if actual := 10 - window.countWaiters(); actual != expected {
+			t.Errorf("age=%v: %d writes were granted, expected %d", age, actual, expected)
+		}
+	}
+}

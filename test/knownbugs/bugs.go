@@ -70,7 +70,6 @@ var openBugs = []bug{
 	{id: "interface-3", unreproduced: "no script is written yet"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
 	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
-	{id: "uplink-1", unreproduced: "no script is written yet"},
 	{id: "slow-tail-1", unreproduced: "the case slow-tail of benchmarks/streams.sh shows it"},
 }
 

@@ -58,6 +58,8 @@ type Controller struct {
 	completion *Pool
 	// Reads is no pool. It bounds the processor time of reads and listings, which pass it before they take memory.
 	Reads *ReadPacer
+	// Writes does the same for the turns of connections with small writes, which thus wait for no read.
+	Writes *ReadPacer
 
 	runtime     platform.Runtime
 	pools       []*Pool
@@ -90,7 +92,7 @@ func newController(runtime platform.Runtime, limits resources.Limits, limitDivis
 	c.Requests = addClasses("requests", scale(96<<20, minSmallPoolBytes), scale(96<<20, minLargePoolBytes))
 	// A page of a listing and a chunk of a log must fit, however small the blobs of a test are.
 	c.Responses = addClasses("responses", scale(16<<20, minSmallPoolBytes), max(scale(96<<20, minLargePoolBytes), 2<<20))
-	c.Reads = NewReadPacer(runtime)
+	c.Reads, c.Writes = NewReadPacer(runtime), NewReadPacer(runtime)
 	c.Peers = addClasses("peers", limits.ScaleServerBytes(8<<20, minSmallPoolBytes), limits.ScaleServerBytes(56<<20, minLargePoolBytes))
 	c.Gateway = addClasses("http", scale(32<<20, minSmallPoolBytes), scale(48<<20, minLargePoolBytes))
 	c.Streams = addPool("http_streams", scale(288<<20, 2*minLargePoolBytes), time.Second, 4*time.Second)

@@ -22,7 +22,7 @@ const (
 // of reads per round, and a round lasts as long as a packet of a peer waits for a processor. So that wait is at most the CPU time
 // of one round's reads, and there is no limit while a processor is idle. A read holds nothing while it waits for a peer or a disk.
 // A confirmation of the epoch releases all its reads at once, so they pass the pacer again, before any new read.
-// Waiting clients take turns. It is safe for concurrent use. See journal/read-pacing.md.
+// A second pacer counts the turns of connections with small writes instead. Waiting clients take turns. It is safe for concurrent use. See journal/read-pacing.md.
 type ReadPacer struct {
 	runtime platform.Runtime
 	// credit is the rest of the last round. It is not positive while isRunning.

@@ -22,6 +22,9 @@ const (
 	cancelBodyBytes      = 8
 	// maxTurnReadCount bounds a connection's turn at the admission.ReadPacer.
 	maxTurnReadCount = 8
+	// A turn with writes covers up to maxTurnWriteCount that are read within maxWriteTurnDuration.
+	maxTurnWriteCount    = 8
+	maxWriteTurnDuration = 100 * time.Millisecond
 )
 
 // serverConn is an accepted connection. Its reader is its own task, or an event loop while that task waits.
@@ -49,6 +52,9 @@ type serverConn struct {
 	socketClass socketClass
 	// admittedReadCount is the rest of the connection's last turn at the admission.ReadPacer.
 	admittedReadCount int
+	// admittedWriteCount is the rest of its last turn with writes, which began at writeTurnTime.
+	admittedWriteCount int
+	writeTurnTime      time.Time
 }
 
 func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
@@ -160,7 +166,7 @@ func (c *serverConn) serveRequest() error {
 	if !c.outstanding.add(request, isUrgent || header.isFromPeer(), c.observeWait) {
 		return net.ErrClosed
 	}
-	if refusal == nil && !c.admitRead(request) {
+	if refusal == nil && (!c.admitRead(request) || !c.admitWrite(request)) {
 		request.finish()
 		return net.ErrClosed
 	}
@@ -211,6 +217,25 @@ func (c *serverConn) admitRead(request *Request) (isAdmitted bool) {
 		}
 	}
 	c.admittedReadCount--
+	return true
+}
+
+// admitWrite is admitRead for a small write. The backlogs of thousands of connections would otherwise
+// fill the run queue, in which each step of a batch then waits for seconds. See journal/keyed-backlog.md.
+func (c *serverConn) admitWrite(request *Request) (isAdmitted bool) {
+	if request.Type != protocol.TypeWrite || request.BodyBytes > admission.SmallBytes {
+		return true
+	}
+	if c.admittedWriteCount == 0 || request.arrivalTime.Sub(c.writeTurnTime).Abs() > maxWriteTurnDuration {
+		c.admittedWriteCount, c.writeTurnTime = maxTurnWriteCount, request.arrivalTime
+		if pacer := c.server.Admission.Writes; !pacer.TryAdmit(1) {
+			if !pacer.Admit(request.Caller(), 1, c.observeWait) {
+				return false
+			}
+			c.writeTurnTime = c.runtime.Now()
+		}
+	}
+	c.admittedWriteCount--
 	return true
 }
 

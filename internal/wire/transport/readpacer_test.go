@@ -50,3 +50,22 @@ func TestBusyServerDefersReadsAndListingsButNoWriteOrHeartbeat(t *testing.T) {
 		expectReplies(t, reader, expected, requestCount)
 	}
 }
+
+func TestBusyServerDefersSmallWritesButNoHeartbeat(t *testing.T) {
+	const sizeBytes = 100
+	runtime := busyRuntime{idle: make(chan struct{})}
+	s := startContentServer(t, func(s *Server) { s.Admission.Writes = admission.NewReadPacer(runtime) })
+	peer, writer, blob := s.dial(t), s.dial(t), bytes.Repeat([]byte{7}, sizeBytes)
+	writer.Send(Frame{Type: protocol.TypeWrite, CallID: 1, Prefix: blob})
+	header, body, err := writer.ReadFrame()
+	testutil.RequireNoError(t, err)
+	body.Release()
+	if header.CallID != 0 {
+		t.Fatalf("the first response is %+v, expected a notice", header)
+	}
+	requestContent(peer, protocol.TypeHeartbeat, sizeBytes, 1)
+	expectReplies(t, peer, append([]byte("prefix"), content[:sizeBytes]...), 1)
+
+	close(runtime.idle)
+	expectReplies(t, writer, blob, 1)
+}
