@@ -173,7 +173,10 @@ func TestPollReplacesItsConnectionsToAllServersAfterAPowerLoss(t *testing.T) {
 		}
 		m.scheduler.After(startTime, func() { m.changeEpoch(0, 0, 1, 2) })
 		// The refreshes of the map try these endpoints first, and so prove no link.
-		endpoints := append(listAddresses(listServers(m.clusterMap)), "absent-0:1", "absent-1:1", "absent-2:1")
+		endpoints := listAddresses(listServers(m.clusterMap))
+		for index := range 2 * roundLength {
+			endpoints = append(endpoints, fmt.Sprintf("absent-%d:1", index))
+		}
 		c, err := New(platform.Inject(Config{Endpoints: endpoints}, m.process, m.sockets))
 		m.requireSuccess(err)
 		if _, latency := m.appendText(c, "camera", "frame", Pinned()); latency > startTime+maxDelay {
