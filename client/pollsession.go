@@ -66,8 +66,8 @@ func (p *probe) getCall() pooledCall { return pooledCall{p.call, p.conn, p.sendT
 // isExpired reports whether the request in flight of p has had probeTimeout on an open connection.
 func (s *pollSession) isExpired(p *probe, now time.Time) bool {
 	age := now.Sub(p.sendTime).Abs()
-	// Without a map, or with a probe at every server, the client may have no other connection that could prove its link.
-	mayReconnect := s.chain == nil || len(s.probes) >= s.addressCount || s.topology.pool.budget.isLinkProven(now)
+	// Without a map, or without an epoch and with a probe at every server, no other request may prove the client's link.
+	mayReconnect := s.chain == nil || s.findAwaitedEpoch() == 0 && len(s.probes) >= s.addressCount || s.topology.pool.budget.isLinkProven(now)
 	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && mayReconnect && p.getCall().isLost(probeTimeout)
 }
 
