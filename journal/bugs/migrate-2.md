@@ -5,6 +5,6 @@
   The first remedy of `status` was `add-chain`.
 - **Cause:** Without a working archive disk, a server is full once its log disks are. A full member stays in its epoch, and makes the chain full.
 - **Mitigation:** `status` names the cause and advises `admin drain`, if the other members are 2 complete copies with space. That remains for a chain with servers of v0.6.
-- **Fix:** Such a member reports a [storage fault](../storage-faults.md) once its log disks are nearly full, and stays out of the chain. It causes no handover.
+- **Fix:** Such a member reports a [storage fault](../impaired-members.md) once its log disks are nearly full, and stays out of the chain. It causes no handover.
 - **Test:** `TestP5FullMemberWithoutAWorkingArchiveDiskIsRemoved`, `TestMembersWithTheSameStorageFaultStay`, `TestFaultOfOneMemberIsNoReasonForAHandover`. In the tester's script the append gets 2 copies without a drain.
 - **Cost:** 2 copies until the server has a disk or a replacement.

@@ -10,6 +10,6 @@
 ## The chain still took one batch in 2 s
 
 - **How it showed:** The slowest of 32 concurrent keyed appends of 8 MiB on two chains took 39 s, and 4 s without the fault.
-- **Fix:** The member reports a [storage fault](../storage-faults.md), and stays out of the chain until it has space. Counting it as full would start a handover, which is permanent.
+- **Fix:** The member reports a [storage fault](../impaired-members.md), and stays out of the chain until it has space. Counting it as full would start a handover, which is permanent.
 - **Test:** `TestP5MemberWhoseLogDisksAnotherProgramFillsIsRemoved`. In one run of the tester's script on a shared machine, the slowest append took 2.5 s.
 - **Cost:** 2 copies meanwhile.
