@@ -30,3 +30,11 @@ func TestSelectMapFor(t *testing.T) {
 		}
 	}
 }
+
+func TestScopedMapHasNoUsageOfOtherLabs(t *testing.T) {
+	m := &cluster.Map{Chains: []cluster.Chain{{Gap: &cluster.Gap{HasUnknownEpochs: true, QuotaBytes: map[string]uint64{"secret": 1}}}, {}}}
+	actual := selectMapFor(access.Principal{Role: access.RoleRead, Scopes: []string{"lab"}}, cluster.LatestFormat, m).Chains[0].Gap
+	if actual.QuotaBytes != nil || !actual.HasUnknownEpochs || m.Chains[0].Gap.QuotaBytes == nil {
+		t.Errorf("gap = %+v, expected a copy without quota_bytes", actual)
+	}
+}

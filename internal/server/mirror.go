@@ -69,6 +69,8 @@ func (s *Server) answerMirrorPosition(principal access.Principal, request protoc
 			return position, protocol.Errorf(protocol.DataLost, "chain %d has lost the end of the log of epoch %d before it was mirrored", now.Chain, target.Epoch.Number)
 		}
 		position.IsTargetMirrored, position.Omission = s.mirror.IsMirrored(now, *target)
+	} else if principal.Authorize(access.CopyLogs, nil) == nil {
+		position.QuotaBytes = s.quotas.ListLargestCounts()
 	}
 	position.Mirror = s.measureMirror()
 	return position, nil

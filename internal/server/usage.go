@@ -16,6 +16,9 @@ func (s *Server) listCommittedLogs() accounting.Logs {
 	}
 	if snapshot := s.topology.Snapshot(); snapshot.Chain != nil {
 		logs.LostRanges, logs.QuotaNames = snapshot.Chain.LostRanges, snapshot.Map.ListQuotaNames()
+		if gap := snapshot.Chain.Gap; gap != nil && len(gap.QuotaBytes) > 0 {
+			logs.RestoredEpoch, logs.RestoredBytes = gap.FindLastEpoch(), gap.QuotaBytes
+		}
 	}
 	return logs
 }

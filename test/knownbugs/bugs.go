@@ -57,7 +57,6 @@ var openBugs = []bug{
 	{id: "zarr-2", script: "python_s3_open_format2_array_reads_zeros", isSlow: true, needs: "s3fs"},
 	{id: "zarr-3", script: "python_s3fs_listing_cache_hides_lost_chunks", isSlow: true, needs: "s3fs"},
 	{id: "zarr-4", script: "python_zarr_mount_reads_lost_chunks_as_zeros", isSlow: true, needs: "s3fs fuse rclone"},
-	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
 	{id: "rebuild-1", script: "operator_rebuild_lost_refused_after_restart", isSlow: true},
 	{id: "unstarted-1", script: "ledger2_unstarted_chain_blocks_reads_without_registry", isSlow: true},
 	{id: "found-30", unreproduced: "the simulation accepts it, because the marks cannot prove more"},
@@ -75,6 +74,7 @@ var openBugs = []bug{
 
 // fixedBugs keep their scripts, which must exit with 0, because no faster test shows their effect.
 var fixedBugs = []bug{
+	{id: "offsite-1", script: "offsite_quota_ignores_uncopied_bytes", isSlow: true},
 	{id: "fence-5", script: "fence_slow_registry_sync_blocks_epoch", isSlow: true, needs: "strace"},
 	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
 }

@@ -14,6 +14,9 @@ type Gap struct {
 	Logs []GapLog `json:"logs"`
 	// HasUnknownEpochs is true if the history was restored too, so that the chain may have had other epochs.
 	HasUnknownEpochs bool `json:"has_unknown_epochs,omitempty"`
+	// QuotaBytes has, by the name of a quota, the bytes in the logs up to the last of Logs, as of the mirror's checkpoint.
+	// Servers count those until they have copied the logs. v0.6 ignores it.
+	QuotaBytes map[string]uint64 `json:"quota_bytes,omitempty"`
 }
 
 // GapLog is a log whose end was lost with its members.
@@ -32,6 +35,14 @@ func (g *Gap) FindLog(epoch uint64) *GapLog {
 		return &g.Logs[index]
 	}
 	return nil
+}
+
+// FindLastEpoch returns the last epoch before the latest restore, or 0.
+func (g *Gap) FindLastEpoch() uint64 {
+	if len(g.Logs) == 0 {
+		return 0
+	}
+	return g.Logs[len(g.Logs)-1].Epoch
 }
 
 // AddGapLog adds added to the chain's Gap, or raises the length that it has.

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,12 +28,13 @@ func (s *session) runCheckpoints() {
 	for ; s.checkUploadable() == nil; s.tasks.Sleep(checkpointInterval) {
 		// The reports of the chains explain why there is no checkpoint.
 		checkpoint, err := s.takeCheckpoint()
-		if err != nil || checkpoint.MapVersion == last.MapVersion && slices.Equal(checkpoint.FirstRound, last.FirstRound) {
+		if err != nil || checkpoint.MapVersion == last.MapVersion && slices.Equal(checkpoint.FirstRound, last.FirstRound) &&
+			maps.EqualFunc(checkpoint.QuotaBytes, last.QuotaBytes, maps.Equal) {
 			continue
 		}
 		for err = errUnconfirmed; err != nil && !errors.Is(err, protocol.DataLost) && s.checkUploadable() == nil; {
 			s.tasks.Sleep(roundInterval)
-			_, _, err = s.confirmPositions(checkpoint.SecondRound)
+			_, _, err = s.confirmPositions(checkpoint.SecondRound, nil)
 		}
 		if err != nil {
 			// A chain was restored meanwhile, and has lost its position.
@@ -47,10 +49,11 @@ func (s *session) runCheckpoints() {
 
 func (s *session) takeCheckpoint() (checkpoint layout.Checkpoint, err error) {
 	checkpoint.Time = s.Runtime.Now().UTC()
-	if checkpoint.FirstRound, _, err = s.confirmPositions(nil); err != nil {
+	if checkpoint.FirstRound, _, err = s.confirmPositions(nil, nil); err != nil {
 		return checkpoint, err
 	}
-	checkpoint.SecondRound, checkpoint.MapVersion, err = s.confirmPositions(nil)
+	checkpoint.QuotaBytes = map[uint32]map[string]uint64{}
+	checkpoint.SecondRound, checkpoint.MapVersion, err = s.confirmPositions(nil, checkpoint.QuotaBytes)
 	// A chain that the rounds lack can have blobs only if the map of every other chain has it.
 	if m := s.getMap(); err == nil && (m.Version < checkpoint.MapVersion || len(m.Chains) != len(checkpoint.FirstRound)) {
 		err = errUnconfirmed
@@ -60,7 +63,8 @@ func (s *session) takeCheckpoint() (checkpoint layout.Checkpoint, err error) {
 
 // confirmPositions returns the position of every chain, also of other agents, and their highest map version.
 // Unless targets is nil, it asks only their chains, and requires that each has mirrored its target.
-func (s *session) confirmPositions(targets []protocol.ChainPosition) (positions []protocol.ChainPosition, mapVersion uint64, err error) {
+// Unless quotaBytes is nil, it adds those of each chain.
+func (s *session) confirmPositions(targets []protocol.ChainPosition, quotaBytes map[uint32]map[string]uint64) (positions []protocol.ChainPosition, mapVersion uint64, err error) {
 	m := s.getMap()
 	positions = make([]protocol.ChainPosition, cmp.Or(len(targets), len(m.Chains)))
 	err = s.runParallel(len(positions), positionConcurrency, func(index int) error {
@@ -77,7 +81,12 @@ func (s *session) confirmPositions(targets []protocol.ChainPosition) (positions 
 			return errUnconfirmed
 		}
 		positions[index] = answer.Committed
-		s.withMutex(func() { mapVersion = max(mapVersion, answer.MapVersion) })
+		s.withMutex(func() {
+			mapVersion = max(mapVersion, answer.MapVersion)
+			if quotaBytes != nil && len(answer.QuotaBytes) > 0 {
+				quotaBytes[uint32(index)] = answer.QuotaBytes
+			}
+		})
 		return s.refreshMap(address, answer.MapVersion)
 	})
 	return positions, mapVersion, err

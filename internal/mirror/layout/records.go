@@ -58,4 +58,6 @@ type Checkpoint struct {
 	MapVersion  uint64                   `json:"map_version"`
 	FirstRound  []protocol.ChainPosition `json:"first_round"`
 	SecondRound []protocol.ChainPosition `json:"second_round"`
+	// QuotaBytes has, by chain, that of its answer in SecondRound. v0.6 writes none.
+	QuotaBytes map[uint32]map[string]uint64 `json:"quota_bytes,omitempty"`
 }

@@ -113,6 +113,22 @@ func (i *Inspector) InspectChain(chain *cluster.Chain, history *cluster.History,
 	return describeContent(chain, history, openEpochs, holdings), cmp.Or(err, i.losses.check())
 }
 
+// ReadQuotaBytes returns cluster.Gap.QuotaBytes from the latest readable checkpoint, or nil. No restore fails for lack of it.
+func (i *Inspector) ReadQuotaBytes(chainID uint32) map[string]uint64 {
+	entries, err := i.repository.ListAll(i.ctx, layout.KindCheckpoint.Prefix())
+	slices.SortStableFunc(entries, func(a, b repository.Entry) int { return cmp.Compare(b.Number, a.Number) })
+	for _, entry := range entries {
+		var checkpoint layout.Checkpoint
+		if err = i.repository.ReadJSON(i.ctx, entry.Key, &checkpoint); err == nil {
+			return checkpoint.QuotaBytes[chainID]
+		}
+	}
+	if err != nil {
+		i.warn(fmt.Errorf("quotas count only the bytes that are copied: %w", err))
+	}
+	return nil
+}
+
 // verifyLogs returns the holdings of epoch n at index n-1.
 func (i *Inspector) verifyLogs(chainID uint32, history *cluster.History, openEpochs []uint64) ([]protocol.MirrorHoldings, error) {
 	holdings := make([]protocol.MirrorHoldings, history.Length())

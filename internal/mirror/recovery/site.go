@@ -130,7 +130,10 @@ func (s *Site) addGap(chain *cluster.Chain) (err error) {
 	chain.WaivedEpochs = slices.DeleteFunc(chain.WaivedEpochs, isUnsealed)
 	chain.Gap = cmp.Or(chain.Gap, &cluster.Gap{})
 	chain.Gap.Logs = slices.DeleteFunc(chain.Gap.Logs, func(log cluster.GapLog) bool { return isUnsealed(log.Epoch) })
-	chain.Gap.HasUnknownEpochs = true
+	chain.Gap.HasUnknownEpochs, chain.Gap.QuotaBytes = true, nil
+	if s.Checkpoint != nil {
+		chain.Gap.QuotaBytes = s.Checkpoint.QuotaBytes[chain.ID]
+	}
 	content := describeContent(chain, history, ListOpenEpochs(history), s.holdings[chain.ID])
 	for _, log := range content.OpenLogs {
 		chain.AddGapLog(log)

@@ -178,6 +178,12 @@ func (r *Restore) planChain(ctx context.Context, chainID uint32, replacements []
 	for _, log := range content.OpenLogs {
 		plan.Next.Chains[chainID].AddGapLog(log)
 	}
+	if gap := plan.Next.Chains[chainID].Gap; gap != nil && chain.Gap.FindLog(gap.FindLastEpoch()) == nil {
+		gap.QuotaBytes = nil
+		if len(m.Quotas) > 0 {
+			gap.QuotaBytes = inspector.ReadQuotaBytes(chainID)
+		}
+	}
 	plan.describeContent(chainID, content)
 	plan.describePending = func(s Snapshot) string { return s.describePendingRestore(&s.Map.Chains[chainID], content.OpenLogs) }
 	plan, err = plan.finish(m)

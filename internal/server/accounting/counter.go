@@ -42,6 +42,10 @@ type Logs struct {
 	LostRanges []cluster.LostRange
 	// QuotaNames need an exact count.
 	QuotaNames []string
+	// RestoredBytes has, by quota, the bytes in the logs up to RestoredEpoch, which come from the mirror. The count of those logs
+	// starts only once they are copied, so until then it can be added to RestoredBytes. Both are zero without such a record.
+	RestoredEpoch uint64
+	RestoredBytes map[string]uint64
 }
 
 // Config holds the dependencies of a Counter.
@@ -141,7 +145,11 @@ func (c *Counter) countLogs(logs Logs) {
 			c.tally.table.Pin(logs.QuotaNames)
 		}
 	})
-	for number := logs.History.Length(); number > 0; number-- {
+	var deferredEpoch uint64
+	if !c.tally.hasCountUpTo(logs.RestoredEpoch) && !c.isRestoreCopied(logs) {
+		deferredEpoch = logs.RestoredEpoch
+	}
+	for number := logs.History.Length(); number > deferredEpoch; number-- {
 		log := logs.History.FindID(number)
 		uncounted := c.tally.counted[log].Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})
 		if len(uncounted) == 0 {
@@ -157,6 +165,28 @@ func (c *Counter) countLogs(logs Logs) {
 			}
 		}
 	}
+}
+
+// isRestoreCopied reports whether the store has all of the logs up to logs.RestoredEpoch, except their declared losses.
+func (c *Counter) isRestoreCopied(logs Logs) bool {
+	chain := &cluster.Chain{LostRanges: logs.LostRanges}
+	for number := min(logs.RestoredEpoch, logs.History.Length()); number > 0; number-- {
+		log := logs.History.FindID(number)
+		missing := c.Store.State(log).Indexed.Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})
+		if len(missing.Subtract(chain.ListLostRanges(number))) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (t tally) hasCountUpTo(epoch uint64) bool {
+	for log := range t.counted {
+		if log.Number <= epoch {
+			return true
+		}
+	}
+	return false
 }
 
 // countPrefix counts or skips a prefix of r, and returns its end.
@@ -179,16 +209,24 @@ func (c *Counter) countPrefix(log cluster.EpochID, r rangeset.Range) (end uint64
 // EncodeResponse returns the encoded protocol.UsageResponse for scopes. It is complete if it has every write that is
 // committed at the call. It waits up to passTimeout for that.
 func (c *Counter) EncodeResponse(scopes []string) (encoded []byte) {
-	c.visitResponse(func(response protocol.UsageResponse) { encoded = response.Append(nil, scopes) })
+	c.visitResponse(func(response protocol.UsageResponse, _ Logs) { encoded = response.Append(nil, scopes) })
 	return encoded
 }
 
 // CountNames returns the bytes of each top-level prefix or instrument in names. It waits like EncodeResponse.
 func (c *Counter) CountNames(names []string) []protocol.QuotaUsage {
 	usages := make([]protocol.QuotaUsage, len(names))
-	c.visitResponse(func(response protocol.UsageResponse) {
+	c.visitResponse(func(response protocol.UsageResponse, logs Logs) {
+		isRestoreDeferred := !c.tally.hasCountUpTo(logs.RestoredEpoch)
 		for index, name := range names {
 			sizeBytes, isLowerBound := response.Table.FindBytes(name)
+			switch {
+			case response.UncountedBytes == 0:
+			case isRestoreDeferred:
+				sizeBytes += logs.RestoredBytes[name]
+			default:
+				sizeBytes = max(sizeBytes, logs.RestoredBytes[name])
+			}
 			usages[index] = protocol.QuotaUsage{Name: name, Bytes: sizeBytes, IsLowerBound: isLowerBound || !response.IsComplete()}
 		}
 	})
@@ -196,7 +234,7 @@ func (c *Counter) CountNames(names []string) []protocol.QuotaUsage {
 }
 
 // visitResponse calls visit with the mutex held.
-func (c *Counter) visitResponse(visit func(protocol.UsageResponse)) {
+func (c *Counter) visitResponse(visit func(protocol.UsageResponse, Logs)) {
 	logs := c.ListLogs()
 	logs.LostRanges = c.listUnheldLosses(logs)
 	c.mutex.Lock()
@@ -210,7 +248,7 @@ func (c *Counter) visitResponse(visit func(protocol.UsageResponse)) {
 	if current.isContradictedBy(logs.History) {
 		current = newTally()
 	}
-	visit(protocol.UsageResponse{UncountedBytes: current.measureUncounted(logs), HasProvisionalSeal: len(logs.History.ProvisionalSeals()) > 0, Table: current.table})
+	visit(protocol.UsageResponse{UncountedBytes: current.measureUncounted(logs), HasProvisionalSeal: len(logs.History.ProvisionalSeals()) > 0, Table: current.table}, logs)
 }
 
 // listUnheldLosses returns the parts of logs.LostRanges that no restore has brought back.

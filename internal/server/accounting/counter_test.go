@@ -114,6 +114,29 @@ func TestRestoredRangeIsCountedOrReportedAsUncounted(t *testing.T) {
 	})
 }
 
+// The fake server holds the same ranges of both logs: 1,000 bytes from the mirror, and a later log.
+func TestQuotaCountsTheMirroredBytesOnceDuringARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newHistory(t, "")
+		configuration := first.Latest().Configuration
+		configuration.Epoch, configuration.Parent, configuration.Seals = 2, first.Latest().ID(), []cluster.Seal{{Epoch: 1, Length: 1000}}
+		history, err := first.Extend([]*cluster.Projection{cluster.NewProjection(configuration)})
+		testutil.RequireNoError(t, err)
+		s := &fakeServer{logs: Logs{History: history, Watermark: 100, RestoredEpoch: 1, RestoredBytes: map[string]uint64{"lab": 990}}}
+		tasks := platform.NewTaskGroup(platform.System{})
+		defer tasks.Wait()
+		defer tasks.Stop()
+		counter := New(Config{Runtime: tasks, Logger: slog.New(slog.DiscardHandler), Store: s, ListLogs: func() Logs { return s.logs }})
+		tasks.Go(counter.Run)
+		for _, step := range []struct{ indexedBytes, expected uint64 }{{100, 1090}, {600, 1090}, {1000, 1100}} {
+			s.update(func() { s.indexed = rangeset.Set{{End: step.indexedBytes}} })
+			if actual := counter.CountNames([]string{"lab"})[0]; actual.Bytes != step.expected || actual.IsLowerBound != (step.indexedBytes < 1000) {
+				t.Errorf("indexed_bytes=%d: usage = %+v, expected %d bytes", step.indexedBytes, actual, step.expected)
+			}
+		}
+	})
+}
+
 func TestRestartReadsOnlyWhatFollowsTheCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &fakeServer{logs: Logs{History: newHistory(t, ""), Watermark: 100}, indexed: rangeset.Set{{End: 500}}}

@@ -4,6 +4,8 @@
 package quota
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,8 +17,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// countInterval is how often the limits, the count and the demand are updated.
-const countInterval = time.Second
+const (
+	// countInterval is how often the limits, the count and the demand are updated.
+	countInterval = time.Second
+	// maxMirroredCounts bounds those of all chains, which a restore adds to the cluster map.
+	maxMirroredCounts = 4096
+)
 
 // Config holds the dependencies of an Enforcer.
 type Config struct {
@@ -139,6 +145,20 @@ func (e *Enforcer) Report() (report protocol.QuotaReport) {
 		report.Usages = append(report.Usages, local)
 	}
 	return report
+}
+
+// ListLargestCounts returns this chain's bytes by the name of a quota, for the mirror. It does not block.
+func (e *Enforcer) ListLargestCounts() map[string]uint64 {
+	usages := slices.DeleteFunc(e.Report().Usages, func(local protocol.QuotaUsage) bool { return local.Bytes == 0 })
+	if len(usages) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(usages, func(a, b protocol.QuotaUsage) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	counts := map[string]uint64{}
+	for _, local := range usages[:min(len(usages), maxMirroredCounts/len(e.ClusterMap().Chains))] {
+		counts[local.Name] = local.Bytes
+	}
+	return counts
 }
 
 // ListStatuses returns nothing unless the server is a head, because only that knows the other chains' usage.

@@ -50,6 +50,8 @@ type MirrorPosition struct {
 	Omission MirrorOmission `json:"omission,omitzero"`
 	// Mirror is nil unless the server's map has a mirror.
 	Mirror *MirrorStatus `json:"mirror,omitempty"`
+	// QuotaBytes has this chain's bytes by the name of a quota. It needs the permission to copy logs, and a request without Target.
+	QuotaBytes map[string]uint64 `json:"quota_bytes,omitempty"`
 }
 
 // MirroredLog says how much of one log the mirror holds. The ranges of MirrorCoverage.Omission count as held.
