@@ -14,5 +14,7 @@
 | A second run with one equal file, such as a configuration | The first directory after the loss of its state, and after its other stored files were deleted |
 | A second run at the first one's path | The first directory, whose owner deletes what is stored. An inode would tell some of them apart, but changes at each mount of exFAT or SMB, where it would stop a service |
 | A closed file that is unchanged for `--settle` and then continues | A complete file, up to the moment of its next write. Never naming a file is the only safe answer, which is the default: `--assume-complete` is the user's statement |
+| A second directory with the state directory of a run of v0.6, which has no path | That run's service after an upgrade, if its stored files are deleted. A refusal would stop it. The first pass records the path |
 
+A model acting as a tester found that case, and that the first version of the fix did not count a file under its derived name.
 Two directories that start at the same moment also both see no list. `plain_use_succeeds_falsely.py merge` shows the first case.

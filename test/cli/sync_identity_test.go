@@ -298,6 +298,12 @@ func testSecondDirectoryWithoutMarker(s *shell) {
 	newSync("moved", "--state-dir", "new-state").requireSuccess()
 	newSync("third", "--merge").requireSuccess()
 	checkEqual(s, "paths", s.listPaths("origin"), ".sync-run a c d e empty f")
+
+	// Its only stored file has a derived name.
+	s.writeFiles(map[string]string{"third/f": "66"})
+	newSync("third").requireExit("")
+	s.writeFiles(map[string]string{"third/g": "7"})
+	newSync("third", "--state-dir", "third-state").requireExit("")
 }
 
 func testNameInAnotherRun(s *shell) {

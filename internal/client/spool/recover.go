@@ -130,6 +130,9 @@ func (s *Spool) recoverSegment(index int, hasMarks bool) error {
 	if r.start.NextFrame > endFrame {
 		return fmt.Errorf("%w: the segment starts with frame %d, and the next one with frame %d", ErrCorrupt, r.start.NextFrame, endFrame)
 	}
+	if next := s.segments[index+1]; next.headerBytes > 0 && next.start.Next.Writer != r.start.Next.Writer {
+		return r.checkSegmentEnd(endFrame)
+	}
 	return nil
 }
 

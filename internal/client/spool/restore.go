@@ -59,7 +59,7 @@ func (s *Spool) recordDeletion(number uint64) {
 	s.tombstone = number
 }
 
-// loadTombstones counts the frames of segments that were deleted, and have returned, as stored. It keeps only the
+// loadTombstones counts the frames of deleted segments as stored, whatever older files have returned. It keeps only the
 // last tombstone that precedes a segment, because new segments can get the numbers of later ones again.
 func (s *Spool) loadTombstones() error {
 	names, err := s.config.Directory.List()
@@ -79,9 +79,24 @@ func (s *Spool) loadTombstones() error {
 			continue
 		}
 		s.tombstone = number
-		if index > 0 {
-			s.storedCount = max(s.storedCount, s.segments[index].start.NextFrame)
+		// Without its header, or after a missing segment, the frames before next may be damaged ones.
+		if next := s.segments[index]; next.number == number+1 && next.headerBytes > 0 {
+			s.storedCount = max(s.storedCount, next.start.NextFrame)
 		}
 	}
 	return nil
+}
+
+// checkSegmentEnd fails if r has a whole frame from endFrame on, which no reader would reach.
+func (r *segmentReader) checkSegmentEnd(endFrame uint64) error {
+	for {
+		entry, isFound, err := r.findEntry()
+		if err != nil || !isFound {
+			return err
+		}
+		if !entry.Continues && entry.Frame+entry.CountFrames() > endFrame {
+			return fmt.Errorf("%w: the segment has frame %d, and the next one starts with frame %d, as if two copies of the spool were mixed", ErrCorrupt, entry.Frame+entry.CountFrames()-1, endFrame)
+		}
+		r.passEntry(&entry)
+	}
 }

@@ -1,6 +1,7 @@
 package spool_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -130,5 +131,44 @@ func TestStoredCountOfTheOriginalCoversNoNewFrameOfACopy(t *testing.T) {
 		}
 		appendFrames(t, s, 3)
 		requireSuccess(t, s.Close())
+	}
+}
+
+func TestOldMarksCoverNoDeletedSegment(t *testing.T) {
+	for _, isHeaderDamaged := range []bool{false, true} {
+		path := t.TempDir()
+		s := openLocalSpool(t, path, 1)
+		appendFrames(t, s, 2)
+		restore := backUpFiles(t, path, "marks")
+		requireSuccess(t, s.Trim(2, true, false))
+		appendFrames(t, s, 2)
+		requireSuccess(t, s.Close())
+		restore(time.Now())
+		expectedCount := uint64(2)
+		if isHeaderDamaged {
+			file, err := os.OpenFile(filepath.Join(path, "0000000000000002.spool"), os.O_WRONLY, 0)
+			requireSuccess(t, err)
+			_, err = file.Write(make([]byte, 100))
+			requireSuccess(t, err, file.Close())
+			expectedCount = 0
+		}
+		s = openLocalSpool(t, path, 2)
+		if s.StoredCount() != expectedCount {
+			t.Errorf("is_header_damaged=%t: stored count = %d, expected %d", isHeaderDamaged, s.StoredCount(), expectedCount)
+		}
+		requireSuccess(t, s.Close())
+	}
+}
+
+func TestSegmentsOfTwoHistoriesAreRefused(t *testing.T) {
+	path, otherPath := t.TempDir(), t.TempDir()
+	s, other := openLocalSpool(t, path, 1), openLocalSpool(t, otherPath, 2)
+	appendFrames(t, s, 5)
+	appendFrames(t, other, 2)
+	requireSuccess(t, s.Close(), other.Trim(2, true, true), other.Close())
+	const name = "0000000000000002.spool"
+	requireSuccess(t, os.Rename(filepath.Join(otherPath, name), filepath.Join(path, name)))
+	if _, err := spool.Open(newConfig(spool.SelectDirectory(t.Context(), path), 3)); !errors.Is(err, spool.ErrCorrupt) {
+		t.Errorf("error = %v, expected %v", err, spool.ErrCorrupt)
 	}
 }

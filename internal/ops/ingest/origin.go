@@ -46,15 +46,8 @@ func (s *syncer) checkOrigin(ctx context.Context) error {
 		if entry.Err != nil || entry.Version.SizeBytes == 0 {
 			continue
 		}
-		stored, err := s.Copier.Client.StatObject(ctx, s.formatName(entry.Path))
-		if transfer.IsOutage(err) || ctx.Err() != nil {
+		if isStored, err := s.hasStoredBytes(ctx, entry); isStored || transfer.IsOutage(err) || ctx.Err() != nil {
 			return errors.Join(err, context.Cause(ctx))
-		}
-		if err != nil || stored.Size != entry.Version.SizeBytes {
-			continue
-		}
-		if digest, err := s.tree.ComputeSHA256(ctx, entry); err == nil && digest == stored.SHA256 {
-			return nil
 		}
 	}
 	if isUnrecorded && !s.config.IsDryRun {
@@ -69,4 +62,17 @@ func (s *syncer) hasStoredBefore(ctx context.Context) bool {
 	path, _ := s.Copier.FormatStatePath(ctx, "stored", s.Name) // After a failure, no file has that path.
 	info, err := os.Stat(path)
 	return err == nil && info.Size() > 0
+}
+
+// hasStoredBytes reports whether the name of entry, or its derived name, has its bytes.
+func (s *syncer) hasStoredBytes(ctx context.Context, entry transfer.Entry) (bool, error) {
+	stored, err := s.Copier.Client.StatObject(ctx, s.formatName(entry.Path))
+	if err != nil {
+		return false, err
+	}
+	digest, err := s.tree.ComputeSHA256(ctx, entry)
+	if err == nil && digest != stored.SHA256 {
+		stored, err = s.Copier.Client.StatObject(ctx, s.formatDerivedName(entry.Path, digest))
+	}
+	return err == nil && digest == stored.SHA256, err
 }
