@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // The free space is measured after each checkBytes of growth, and at checkInterval, since others fill the disk too.
@@ -19,6 +17,12 @@ const (
 // ErrOverBudget is the failure of a collection whose file was deleted to stay within the Budget.
 var ErrOverBudget = errors.New("the temporary files of this process have exceeded their share of the free space")
 
+// Space describes a filesystem. Package filesystem, which has such a type, exists only on Linux.
+type Space struct {
+	AvailableBytes uint64
+	IsInMemory     bool
+}
+
 // Budget bounds the temporary files of a process that shares their disk with more important data. It deletes the
 // largest ones until the rest take at most half of the free space above KeptBytes. It is safe for concurrent use.
 type Budget struct {
@@ -26,7 +30,7 @@ type Budget struct {
 	// MemoryBytes is a further limit on a filesystem in memory.
 	MemoryBytes uint64
 	// MeasureSpace measures the filesystem of os.TempDir.
-	MeasureSpace func() (filesystem.Space, error)
+	MeasureSpace func() (Space, error)
 
 	// mutex guards the fields below.
 	mutex          sync.Mutex

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // enforceBudget simulates a filesystem of which the temporary files and others leave the rest of freeBytes.
@@ -16,12 +14,12 @@ func enforceBudget(t *testing.T, isInMemory bool) (freeBytes *atomic.Uint64) {
 	freeBytes = &atomic.Uint64{}
 	freeBytes.Store(20 << 20)
 	budget := &Budget{KeptBytes: 4 << 20, MemoryBytes: 4 << 20}
-	budget.MeasureSpace = func() (filesystem.Space, error) {
+	budget.MeasureSpace = func() (Space, error) {
 		availableBytes := freeBytes.Load()
 		for _, sizeBytes := range budget.fileSizes {
 			availableBytes -= sizeBytes
 		}
-		return filesystem.Space{AvailableBytes: availableBytes, IsInMemory: isInMemory}, nil
+		return Space{AvailableBytes: availableBytes, IsInMemory: isInMemory}, nil
 	}
 	t.Cleanup(budget.Enforce())
 	return freeBytes

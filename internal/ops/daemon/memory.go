@@ -80,7 +80,10 @@ func configureCollector(limits resources.Limits) {
 func limitTemporaryFiles(limits resources.Limits, reserveBytes uint64) {
 	budget := &spill.Budget{
 		KeptBytes: 3 * reserveBytes, MemoryBytes: uint64(limits.MemoryBytes / temporaryFileDivisor),
-		MeasureSpace: func() (filesystem.Space, error) { return filesystem.OS{}.MeasureSpace(os.TempDir()) },
+		MeasureSpace: func() (spill.Space, error) {
+			space, err := filesystem.OS{}.MeasureSpace(os.TempDir())
+			return spill.Space{AvailableBytes: space.AvailableBytes, IsInMemory: space.IsInMemory}, err
+		},
 	}
 	budget.Enforce()
 }
