@@ -198,6 +198,9 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 			m.Runtime.Go(func() { m.testLink(peer, own, timeout) })
 		}
 	}
+	if test := m.monitor.StartBandwidthTest(); test != nil {
+		m.Runtime.Go(func() { m.testBandwidth(test, own) })
+	}
 	if m.Peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark) {
 		m.PeakSignal.Notify()
 	}

@@ -172,5 +172,8 @@ func (m *Monitor) ListFailedLinks() (names []string) {
 
 // IsSendingDelayedBatch reports whether commits wait for the link from this server to its successor. It follows Decide.
 func (m *Monitor) IsSendingDelayedBatch() bool {
+	if m.transfer.firstLink.lag >= linkTestInterval && m.projection.Head().Name == m.name {
+		return true
+	}
 	return m.isCommitAwaitingTransfer() && m.projection.Members[m.transfer.slowReceiverIndex-1].Name == m.name
 }

@@ -11,7 +11,7 @@ import (
 // A large batch on a slow link commits late although nothing has failed. If two members can do
 // without that link, they do so after commitTimeout. Otherwise the epoch lasts while bytes arrive.
 // A receipt can also wait that long behind several batches that each commit sooner. All links may be equally slow, so a
-// member is then removed only if link tests identify it, or if the last link is busy while the others are idle.
+// member is then removed only if link or bandwidth tests identify it, or if the last link is busy while the others are idle.
 
 const (
 	// arrivalTimeout is how long the arrival of bytes shows that a batch is in transfer.
@@ -44,6 +44,7 @@ type transferState struct {
 	// tailLag rises while the last link lags, and falls otherwise. It is as of observedAt.
 	tailLag    time.Duration
 	observedAt time.Time
+	firstLink  firstLinkState
 	// bottleneck is the member that the next epoch omits for a slow transfer, or "".
 	bottleneck string
 }
@@ -69,7 +70,15 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 			receiverIndex = m.projection.FindMember(heartbeat.Name)
 		}
 	}
-	m.observeTailLag(heartbeats)
+	elapsed := m.MeasureSince(t.observedAt)
+	t.observedAt = m.now
+	m.observeTailLag(heartbeats, elapsed)
+	m.observeFirstLink(heartbeats, elapsed)
+	if suspect := t.firstLink.slowMember; suspect != "" && t.firstLink.lag > 0 {
+		t.bottleneck = suspect
+		m.findObservation(suspect).wasBottleneck = true
+		return
+	}
 	if t.tailLag >= linkTestInterval {
 		receiverIndex = len(m.projection.Members) - 1
 	} else if receiverIndex < 1 || stall < linkTestInterval {
@@ -93,18 +102,21 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 }
 
 // observeTailLag updates tailLag from the heartbeats of the serving members, in chain order.
-func (m *Monitor) observeTailLag(heartbeats []protocol.Heartbeat) {
+func (m *Monitor) observeTailLag(heartbeats []protocol.Heartbeat, elapsed time.Duration) {
 	t, last := &m.transfer, len(heartbeats)-1
 	isLagging := last >= 2 && len(heartbeats) == len(m.projection.Members) && heartbeats[last-1].ReceiptStall >= minTailLagStall
 	for index := 1; isLagging && index <= last; index++ {
 		isLagging = heartbeats[index].HasPartialBatch != nil && *heartbeats[index].HasPartialBatch == (index == last)
 	}
-	if elapsed := m.MeasureSince(t.observedAt); isLagging {
-		t.tailLag = min(t.tailLag+elapsed, commitTimeout)
-	} else {
-		t.tailLag = max(t.tailLag-(slowLinkFactor-1)*elapsed, 0)
+	t.tailLag = advanceLag(t.tailLag, isLagging, elapsed)
+}
+
+// advanceLag returns lag after elapsed. It falls faster than it rises, so that only a link that is nearly always busy keeps it.
+func advanceLag(lag time.Duration, isLagging bool, elapsed time.Duration) time.Duration {
+	if isLagging {
+		return min(lag+elapsed, commitTimeout)
 	}
-	t.observedAt = m.now
+	return max(lag-(slowLinkFactor-1)*elapsed, 0)
 }
 
 // selectSuspect returns the end of a slow link that the next epoch should omit, and whether this server's link tests identify it.

@@ -56,6 +56,8 @@ type Heartbeat struct {
 	IsFetching  bool `json:"is_fetching,omitempty"`
 	// HasPartialBatch is true if a part of a batch has recently arrived, and the rest has not. It is nil from v0.5.
 	HasPartialBatch *bool `json:"has_partial_batch,omitempty"`
+	// ArrivedBytes is how much of the log of Epoch has reached this member, including a part of a batch. v0.6 omits it.
+	ArrivedBytes uint64 `json:"arrived_bytes,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
 	// CPUAvailability is the recent fraction of the time in which the process could run, or zero if it has not measured that.
