@@ -6,5 +6,14 @@
 - **Test:** `TestKeyedAppendFollowsTheWeights` and `TestKeyBalancerMovesOnlyTheExcess`. The script's appends went [0, 159, 141].
 - **Cost:** A forwarded append takes four round trips and three commits instead of one, and needs two chains. Its latency was not measured. A balanced cluster forwards nothing.
 - **Rejected not built:** Handing over slots at each change of the shares. Every handover adds a lookup to its slots for good, and shuts older clients out.
-- **Remainder:** An object of up to 64 KiB is inside its manifest, which only the owner of its name stores. The script now shows that.
-- **Prototype for the remainder, which passes the script but was not landed:** `PutObject` stores content of over 4 KiB as a blob if the key balancer selects another chain for its name. In one run each, the chains stored 0.4, 5.4 and 1.6 MB, against 3.5, 3.5 and 0 without it. The client's tests passed. The two chains of equal weight stay uneven, and smaller objects do not move. A moved object needs a lookup, two commits and usually two chains. No time remained before the release to test that under faults or to measure it.
+
+## Small objects
+
+An object of up to 64 KiB was always inside its manifest, which only the owner of its name stores.
+
+- **Fix:** If the key balancer selects another chain for a new name, content of over 4 KiB becomes one blob, which goes to that chain first. The format has always allowed that, and a full owner already caused it.
+  A name that exists, or whose manifest is lost, takes the former path, so a repeated upload stores no blob and can still restore an inline object.
+- **Test:** `TestSmallObjectsFollowTheWeights`. In the script `names_small_objects_ignore_weight`, with weights 0.001, 1 and 1, the chains stored 0.4, 3.4 and 3.6 MB, against 3.5, 3.5 and 0. The 0.4 MB are the manifests.
+- **Cost:** A moved object takes a lookup and two commits instead of one commit, and a read of it needs two chains. Its latency was not measured. Restoring a block of it that every server has lost needs the token for a larger object.
+  A balanced cluster moves nothing. Content of up to 4 KiB stays with its name, like every manifest.
+- **Failed attempt:** The blob followed the weights instead of the balancer's choice. The chains stored 0.4, 5.4 and 1.6 MB, because the owners' own objects come on top.

@@ -39,7 +39,6 @@ var openBugs = []bug{
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "record-11", script: "go_test_shows_open_bug", argument: "./test/rules TestChainServesIfTheRegistryFailsDuringAnOptionalChange", isDeterministic: true, isSlow: true},
-	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
