@@ -54,7 +54,6 @@ func (r *prefixReader) followChains(ctx context.Context) error {
 	r.scanner.isolatesChains = true
 	r.output.isLive = true
 	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, &r.settings.outages, r.signal)
-	f.subscription.onUnsupported = f.requestScan
 	defer f.close()
 	for {
 		r.hasEvent.Store(false)

@@ -283,7 +283,7 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 	case protocol.TypeRead:
 		response, err = s.serveRead(request.Body.Bytes)
 	case protocol.TypeWatch:
-		err = protocol.Errorf(ErrInvalidArgument, "the mock refuses a subscription, as v0.5 does")
+		response, err = s.serveWatch(request)
 	case protocol.TypeLosses:
 		response = transport.EncodeJSON(protocol.LossResponse{IsDone: true})
 	case protocol.TypeList:
@@ -297,6 +297,18 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 	}
 	request.Reply(nil, buffer.Copy(response))
 	return nil
+}
+
+// serveWatch pushes no record. It asks for a listing at once for a cursor of another epoch, and otherwise after maxBackoff.
+func (s *mockServer) serveWatch(request *transport.Request) ([]byte, error) {
+	var watch protocol.WatchRequest
+	if err := request.DecodeJSON(&watch); err != nil {
+		return nil, err
+	}
+	if watch.After.Log == watch.Epoch {
+		s.mock.scheduler.Sleep(maxBackoff)
+	}
+	return (&protocol.WatchResponse{EndOffset: watch.After.Offset + 1, NeedsListing: true}).Append(nil), nil
 }
 
 // holdTopologyRequest waits for the request's awaited epoch.
@@ -429,7 +441,7 @@ func (s *mockServer) serveRead(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	if read.Mode == protocol.ReadRanges {
-		return nil, protocol.Errorf(ErrInvalidArgument, "the mock refuses several ranges, as v0.5 does")
+		return nil, protocol.Errorf(ErrInvalidArgument, "the mock does not read several ranges")
 	}
 	var data []byte
 	if read.Mode == protocol.ReadManifest {

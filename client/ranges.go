@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -113,15 +112,7 @@ func (c *Client) fillRanges(ctx context.Context, reads []rangeRead) error {
 		return err
 	}
 	groups := groupRanges(reads)
-	return runParallel(ctx, c.runtime, len(groups), maxReadDepth, func(ctx context.Context, index int) error {
-		group := groups[index]
-		err := c.fillGroup(ctx, group)
-		if len(group) == 1 || !errors.Is(err, ErrInvalidArgument) {
-			return err
-		}
-		// A server of v0.5 refuses protocol.ReadRanges. Any other cause recurs for a single range.
-		return runParallel(ctx, c.runtime, len(group), maxReadDepth, func(ctx context.Context, index int) error { return c.fillGroup(ctx, group[index:index+1]) })
-	})
+	return runParallel(ctx, c.runtime, len(groups), maxReadDepth, func(ctx context.Context, index int) error { return c.fillGroup(ctx, groups[index]) })
 }
 
 // fillGroup reads the ranges of one file with one request.

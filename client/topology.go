@@ -262,7 +262,7 @@ func (t *topology) observeMap(next *cluster.Map) {
 	isNewer := current == nil && t.mayUseCluster(next.ClusterID) ||
 		current != nil && next.ClusterID == current.ClusterID && next.Version > current.Version && len(next.Chains) >= len(current.Chains)
 	if isNewer {
-		t.acceptsStartTimes.Store(next.SelectFormat() > cluster.OldestSupportedFormat)
+		t.acceptsStartTimes.Store(next.SelectFormat() > cluster.HandoverFormat)
 		t.clusterMap.Store(next)
 		t.nextMapRefresh = t.runtime.Now().Add(addJitter(t.runtime, mapRefreshInterval))
 	}

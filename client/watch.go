@@ -45,10 +45,8 @@ type subscription struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// query has neither an epoch nor a cursor.
-	query protocol.WatchRequest
-	// onUnsupported, unless nil, replaces the refusal of a server of an earlier release.
-	onUnsupported func()
-	outages       *outageReporter
+	query   protocol.WatchRequest
+	outages *outageReporter
 	// signal is the owner's. It is notified of a failure, and of a map that may have another chain.
 	signal  platform.Signal
 	failure atomic.Pointer[error]
@@ -301,9 +299,7 @@ func (w *chainWatch) collectResponse(rank int) error {
 func (w *chainWatch) recordFailure(m *memberWatch, failure *Error) error {
 	c := w.client
 	c.topology.observeProjection(failure.Projection)
-	if failure.Code == ErrInvalidArgument && w.onUnsupported != nil {
-		w.onUnsupported()
-	} else if !isRetryable(failure.Code) {
+	if !isRetryable(failure.Code) {
 		return failure
 	}
 	m.backoff = min(max(2*m.backoff, minBackoff), maxBackoff)

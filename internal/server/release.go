@@ -4,7 +4,6 @@ package server
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -24,17 +23,13 @@ func (s *session) checkRelay(permission access.Permission) error {
 	if !isRelayed || s.principal.Role != access.RoleMember || s.server.config.Authenticate == nil {
 		return nil
 	}
-	const name = "the server of this gateway"
-	if s.mapFormat < cluster.OldestSupportedFormat {
-		return cluster.NewUnsupportedReleaseError(name)
-	}
-	return s.server.ClusterMap().CheckReaderFormat(name, s.mapFormat)
+	return s.server.ClusterMap().CheckReaderFormat("the server of this gateway", s.mapFormat)
 }
 
-// checkFormatChange refuses a map that a supported release may be unable to read, unless each of
+// checkFormatChange refuses a map that an earlier release may be unable to read, unless each of
 // its servers and spares shows that it can. Such a server would stop at its next change of epoch. It blocks.
 func (s *Server) checkFormatChange(current, next *cluster.Map) error {
-	if next.SelectFormat() <= max(current.SelectFormat(), cluster.OldestSupportedFormat) {
+	if next.SelectFormat() <= max(current.SelectFormat(), cluster.HandoverFormat) {
 		return nil
 	}
 	servers := slices.Clone(next.Spares)
@@ -51,7 +46,7 @@ func (s *Server) checkFormatChange(current, next *cluster.Map) error {
 			failures[index] = fmt.Errorf("%s must show that it reads format %d of the cluster map: start it, or replace it: %w", server.Name, next.SelectFormat(), err)
 			return
 		}
-		failures[index] = errors.Join(status.CheckRelease(), next.CheckReaderFormat(server.Name, status.MapFormat))
+		failures[index] = next.CheckReaderFormat(server.Name, status.MapFormat)
 	})
 	if err := cmp.Or(failures...); err != nil {
 		return protocol.Errorf(protocol.InvalidArgument, "%v", err)

@@ -112,10 +112,6 @@ func answerJSONAsync[Input, Output any](answer func(Input) (Output, error)) hand
 
 func (s *Server) handleHeartbeat(session *session, request *transport.Request, heartbeat protocol.Heartbeat) {
 	session.hasSentHeartbeat = true
-	if err := s.manager.CheckSenderRelease(heartbeat.Name, request.Version()); err != nil {
-		request.Fail(err)
-		return
-	}
 	request.ReplyJSON(s.manager.AnswerHeartbeat(heartbeat))
 }
 

@@ -119,12 +119,7 @@ func expectOldAppendsSucceed(t *testing.T, run localRun) {
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	for _, commit := range []string{"0e7f4830", "2f5e6884"} {
-		t.Run(commit, func(t *testing.T) { testRollingUpgrade(t, commit) })
-	}
-}
-
-func testRollingUpgrade(t *testing.T, previousRelease string) {
+	const previousRelease = "0e7f4830"
 	oldDirectory := buildPreviousRelease(t, previousRelease)
 	oldBinary, oldProgram := filepath.Join(oldDirectory, "chainstore"), filepath.Join(oldDirectory, "independent")
 	newBinary := filepath.Join(t.TempDir(), "chainstore")
@@ -136,7 +131,7 @@ func testRollingUpgrade(t *testing.T, previousRelease string) {
 			run := localRun{
 				outputDirectory: t.TempDir(),
 				load:            load.Options{Seed: seed, WorkerCount: upgradeWorkerCount, Interval: 20 * time.Millisecond, BytesPerSecond: upgradeBytesPerSecond, MaxBytes: upgradeMaxBytes},
-				faults:          faults.Options{UpgradeBinary: newBinary, RaisesFormat: previousRelease == "2f5e6884", EpisodeNames: []string{"pause-heads", "kill-chain", "empty-disk", "kill-head-in-handover", "scans"}},
+				faults:          faults.Options{UpgradeBinary: newBinary, EpisodeNames: []string{"pause-heads", "kill-chain", "empty-disk", "kill-head-in-handover", "scans"}},
 			}
 			arguments := []string{"--s3", "--archive-disks", "2", "--base-port", reserveBasePort(t), "--secure=" + strconv.FormatBool(name == "tls")}
 			err := faults.RunDevCluster(t.Context(), oldBinary, run.joinPath("cluster"), arguments, func(cluster *faults.Cluster) error {

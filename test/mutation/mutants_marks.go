@@ -49,9 +49,6 @@ var _ = registerMutants([]mutant{
 	{"R1", "The simulation notices a receipt without a mark", markSeeds, []edit{
 		{"server/epoch/tracker.go", "t.Store.WriteMark(projection.ID(), offset)", "t.Store.WriteMark(projection.ID(), offset&^8191)"},
 	}},
-	{"Upgrade", "A proposer that ignores marks seals a log with them", testID{"internal/server/manager", "TestLogWithMarksIsNotReportedToAnEarlierRelease"}, []edit{
-		{"server/manager/release.go", "request.MapFormat < cluster.MarkFormat", "request.MapFormat < 0"},
-	}},
 
 	{"R5", "A failed mark counts as durable", nameScript("TestR5MemberThatCannotWriteMarksAcknowledgesNothing"), []edit{
 		{"server/replication/writer.go", "if err == nil {\n\t\t\tr.state.FinishMark", "if true {\n\t\t\tr.state.FinishMark"},

@@ -34,9 +34,6 @@ var _ = registerMutants([]mutant{
 	{"R7", "A member relies on the answer of a restarted head", nameScript("TestR7MiddleDoesNotDenyWhatARestartedHeadHasForgotten"), []edit{
 		{"server/epoch/visibility.go", "!hasWatermark || ", ""},
 	}},
-	{"Upgrade", "Several ranges fail at a server of v0.5", testID{"client", "TestReadRangesReadsSinglyFromAServerThatRefusesSeveral"}, []edit{
-		{"../client/ranges.go", "len(group) == 1 ||", "true ||"},
-	}},
 	{"R7", "A member lists at its own watermark", nameScript("TestR7NoAnswerGoesBackwardBetweenMembers"), []edit{
 		{"server/tail/tail.go", "return t.Finder.FindCurrent(view, search)", "return t.Finder.(*lookup.Finder).FindResult(view, search)"},
 	}},

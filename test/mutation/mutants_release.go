@@ -10,11 +10,11 @@ var _ = registerMutants([]mutant{
 	{"Upgrade", "A server selects a version that its caller lacks", testID{"internal/wire/transport", "TestServerSelectsTheLowerVersion"}, []edit{
 		{"wire/transport/hello.go", "int64(protocol.NegotiateVersion(hello.Version))", "int64(protocol.LatestVersion)"},
 	}},
-	{"Upgrade", "An unsupported release is admitted", testID{"test/rules", "TestUnsupportedReleaseIsRefusedUntilItsUpgrade"}, []edit{
-		{"server/manager/release.go", "if version == protocol.OldestVersion {", "if version < protocol.OldestVersion {"},
+	{"Upgrade", "An unsupported release counts as answering", mapReaderTest, []edit{
+		{"server/manager/heartbeat.go", "m.checkMapFormat(peer.Name, response.MapFormat)", "nil"},
 	}},
 	{"Upgrade", "An unsupported release gets heartbeats answered", testID{"test/rules", "TestUpgradedServerStaysOutOfAChainOfAnUnsupportedRelease"}, []edit{
-		{"server/manager/release.go", "if version > protocol.OldestVersion {", "if version >= protocol.OldestVersion {"},
+		{"server/manager/heartbeat.go", "m.checkMapFormat(request.Name, request.MapFormat)", "error(nil)"},
 	}},
 	{"Upgrade", "A server that cannot read the map reports to a seal", mapReaderTest, []edit{
 		{"server/manager/proposal.go", "p.checkMapFormat(names[index], reports[index].MapFormat)", "nil"},
@@ -35,6 +35,6 @@ var _ = registerMutants([]mutant{
 		{"server/clustermap.go", `current.CheckReaderFormat("this command", callerFormat)`, "nil"},
 	}},
 	{"Access", "A server that cannot read the map relays requests", earlierRelayTest, []edit{
-		{"server/release.go", "s.server.ClusterMap().CheckReaderFormat(name, s.mapFormat)", "nil"},
+		{"server/release.go", `s.server.ClusterMap().CheckReaderFormat("the server of this gateway", s.mapFormat)`, "nil"},
 	}},
 })

@@ -79,7 +79,7 @@ func runScriptBeforeUpgrade(t *testing.T, steps func(s *script)) {
 
 // variant selects the format of a script's logs.
 type variant struct {
-	// Without hasMarks, the log disks fail their speed test, or the map has the format of cluster.OldestSupportedRelease.
+	// Without hasMarks, the log disks fail their speed test, or the map has the format of v0.5.
 	hasMarks, hasOldMap bool
 }
 

@@ -19,19 +19,13 @@ func renameKey(body []byte, key string) {
 	}
 }
 
-// imitateRelease makes the connections from and to m negotiate no version, as with v0.5.
-// Unless isSupported, its status is that of v0.4.
-func (s *script) imitateRelease(m *machine, isSupported bool) {
-	for _, sender := range s.machines {
-		sender.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
-			if frameType == protocol.TypeHello && (sender == m || address == m.host.Address) {
-				renameKey(body, "version")
-			}
-			if frameType == protocol.TypeReply && sender == m && !isSupported {
-				renameKey(body, "counts_failed_disks")
-			}
-			return true
+// imitateUnsupportedRelease makes m state no format of the map, which is less than that of every supported release.
+func (m *machine) imitateUnsupportedRelease() {
+	m.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+		if frameType == protocol.TypeHeartbeat || frameType == protocol.TypeSeal || frameType == protocol.TypeReply && !bytes.Contains(body, []byte(`"sha256"`)) {
+			renameKey(body, "map_format")
 		}
+		return true
 	}
 }
 
@@ -41,12 +35,11 @@ func hasReleaseAlarm(m *machine) bool {
 	})
 }
 
-func TestOldestSupportedReleaseIsAdmitted(t *testing.T) {
+func TestServerIsAdmittedBeforeTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	runScriptBeforeUpgrade(t, func(s *script) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
-		s.imitateRelease(s.c, true)
 		s.c.start()
 		expectEqual(s, "stated log format", s.waitForMembers(s.a, s.b, s.c).StatedLogFormat, cluster.UnambiguousLog)
 		s.appendBlob("first")
@@ -56,10 +49,10 @@ func TestOldestSupportedReleaseIsAdmitted(t *testing.T) {
 
 func TestUnsupportedReleaseIsRefusedUntilItsUpgrade(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
+	runScriptBeforeUpgrade(t, func(s *script) {
 		s.c.kill()
 		epoch := s.waitForMembers(s.a, s.b).Epoch
-		s.imitateRelease(s.c, false)
+		s.c.imitateUnsupportedRelease()
 		s.c.start()
 		s.sleep(observationDuration)
 		expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
@@ -76,33 +69,26 @@ func TestUnsupportedReleaseIsRefusedUntilItsUpgrade(t *testing.T) {
 	})
 }
 
-// Two older servers would admit an upgraded one that answers their heartbeats.
+// An older server would admit an upgraded one that answers its heartbeats.
 func TestUpgradedServerStaysOutOfAChainOfAnUnsupportedRelease(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.kill()
-		epoch := s.waitForMembers(s.a, s.b).Epoch
-		s.imitateRelease(s.c, true)
-		for _, m := range []*machine{s.a, s.b} {
-			filterHello := m.filterFrame
-			m.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
-				renameKey(body, "counts_failed_disks")
-				return filterHello(frameType, address, body)
-			}
-		}
+		s.b.kill()
+		epoch := s.waitForMembers(s.a).Epoch
+		s.a.imitateUnsupportedRelease()
 		answerCount := 0
-		filterHello := s.c.filterFrame
-		s.c.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
+		s.c.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
 			if frameType == protocol.TypeReply && bytes.Contains(body, []byte(`"is_probe_valid"`)) {
 				answerCount++
 			}
-			return filterHello(frameType, address, body)
+			return true
 		}
 		s.c.start()
 		s.sleep(observationDuration)
 		expectEqual(s, "heartbeats that c has answered", answerCount, 0)
 		expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
-		expectEqual(s, "alarm count of c", len(s.c.getStatus().Alarms), 2)
+		expectEqual(s, "alarm count of c", len(s.c.getStatus().Alarms), 1)
 	})
 }
 
@@ -121,7 +107,7 @@ func TestMapFormatRisesOnlyOnceEveryServerReadsIt(t *testing.T) {
 			}
 			return true
 		}
-		expectRefusal("c runs an earlier release")
+		expectRefusal("c runs a release before")
 		s.c.filterFrame = nil
 		s.c.kill()
 		expectRefusal("c must show that it reads format")

@@ -51,17 +51,17 @@ func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 	}
 
 	expectResult("relay without a hello", callAsServer(0, protocol.TypeSpace, epoch), protocol.Unavailable)
-	expectResult("relay of an unsupported release", callAsServer(cluster.RevocationListFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
+	expectResult("relay of an unsupported release", callAsServer(cluster.HandoverFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
 	expectResult("relay of the oldest supported release", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSpace, epoch), nil)
 
 	next := c.FetchClusterMap().Next()
 	next.MinimumFormat = cluster.LatestFormat
 	expectResult("change of the format by the oldest supported release", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next), nil)
-	expectResult("relay of a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
+	expectResult("relay of a server that cannot read the map", callAsServer(cluster.HandoverFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
 	heartbeat := protocol.Heartbeat{ClusterID: next.ClusterID, Name: c.Inventory.Servers[1].Name}
-	expectResult("heartbeat of a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeHeartbeat, heartbeat), protocol.Unavailable)
-	seal := protocol.SealRequest{ClusterID: next.ClusterID, MapFormat: cluster.OldestSupportedFormat, Epoch: projections[len(projections)-1].ID()}
-	expectResult("seal by a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSeal, seal), protocol.Unavailable)
+	expectResult("heartbeat of a server that cannot read the map", callAsServer(cluster.HandoverFormat, protocol.TypeHeartbeat, heartbeat), protocol.Unavailable)
+	seal := protocol.SealRequest{ClusterID: next.ClusterID, MapFormat: cluster.HandoverFormat, Epoch: projections[len(projections)-1].ID()}
+	expectResult("seal by a server that cannot read the map", callAsServer(cluster.HandoverFormat, protocol.TypeSeal, seal), protocol.Unavailable)
 	// The new format makes the chain start an epoch with marks.
 	testutil.WaitUntilTrue(t, "a relay names the current epoch", func() bool {
 		projections, err = c.Client.Epochs(t.Context(), 0)
@@ -70,10 +70,10 @@ func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 		return !errors.Is(err, protocol.WrongEpoch)
 	})
 	expectResult("relay of this release", err, nil)
-	expectResult("change by a command that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next.Next()), protocol.InvalidArgument)
+	expectResult("change by a command that cannot read the map", callAsServer(cluster.HandoverFormat, protocol.TypeChangeMap, next.Next()), protocol.InvalidArgument)
 	expectResult("change by this release", head.CallJSON(t.Context(), protocol.TypeChangeMap, next.Next(), nil, requestTimeout), nil)
 
-	freeze := protocol.FreezeRequest{ClusterID: next.ClusterID, MapFormat: cluster.OldestSupportedFormat}
+	freeze := protocol.FreezeRequest{ClusterID: next.ClusterID, MapFormat: cluster.HandoverFormat}
 	expectResult("freeze by a command that cannot read the map", head.CallJSON(t.Context(), protocol.TypeFreeze, freeze, nil, requestTimeout), protocol.InvalidArgument)
 	freeze.MapFormat = cluster.LatestFormat
 	expectResult("freeze by this release", head.CallJSON(t.Context(), protocol.TypeFreeze, freeze, nil, requestTimeout), nil)

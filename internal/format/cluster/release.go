@@ -4,24 +4,27 @@ import "fmt"
 
 // OldestSupportedRelease is the oldest release whose servers and commands work together with this one.
 // Data of every release stays readable. CHANGELOG.md has the commit of each release.
-const OldestSupportedRelease = "v0.5"
+const OldestSupportedRelease = "v0.6"
 
 // OldestSupportedFormat is the newest format of the map that OldestSupportedRelease reads.
-const OldestSupportedFormat = HandoverFormat
+const OldestSupportedFormat = MirrorFormat
 
-// CheckReaderFormat fails if the program called name, which reads formats up to readerFormat, would
-// ignore or drop a part of m. m may be nil.
+// CheckReaderFormat fails if the program called name, which reads formats up to readerFormat, is older than
+// OldestSupportedRelease, or would ignore or drop a part of m. m may be nil.
 func (m *Map) CheckReaderFormat(name string, readerFormat int) error {
-	if m != nil && max(readerFormat, OldestSupportedFormat) < m.SelectFormat() {
+	if readerFormat < OldestSupportedFormat {
+		return NewUnsupportedReleaseError(name)
+	}
+	if m != nil && readerFormat < m.SelectFormat() {
 		return fmt.Errorf("%s runs an earlier release, which cannot read format %d of the cluster map: upgrade it", name, m.SelectFormat())
 	}
 	return nil
 }
 
-// StateFormat returns m, or a copy whose MinimumFormat is its format if OldestSupportedRelease cannot read that.
+// StateFormat returns m, or a copy whose MinimumFormat is its format if that follows HandoverFormat, so that it never falls again.
 // A server that is asked to commit a map drops the fields that it does not know, but refuses such a MinimumFormat.
 func (m *Map) StateFormat() *Map {
-	if m.SelectFormat() <= OldestSupportedFormat {
+	if m.SelectFormat() <= HandoverFormat {
 		return m
 	}
 	stated := *m
@@ -29,14 +32,14 @@ func (m *Map) StateFormat() *Map {
 	return &stated
 }
 
-// NewUnsupportedReleaseError describes the server called name, which is older than OldestSupportedRelease.
+// NewUnsupportedReleaseError describes the program called name, which is older than OldestSupportedRelease.
 func NewUnsupportedReleaseError(name string) error {
 	return fmt.Errorf("%s runs a release before %s: upgrade every server to %[2]s first, or stop all servers and start them with this release", name, OldestSupportedRelease)
 }
 
 // LogFormat says how the log of an epoch is written, and so how it must be recovered and sealed.
 //
-// Every member of the epoch and every later proposer must implement it. OldestSupportedRelease ignores
+// Every member of the epoch and every later proposer must implement it. v0.5 ignores
 // the value, and omits it from its own proposals. So an epoch may have a format after UnambiguousLog only once
 // Map.SelectFormat excludes that release. A projection's envelope cannot exclude it, because its clients decode that too.
 type LogFormat int
@@ -52,7 +55,7 @@ const (
 	LatestLogFormat = MarkedLog
 )
 
-// LogFormat returns the format of the epoch's log. Proposers up to OldestSupportedRelease stated none.
+// LogFormat returns the format of the epoch's log. Proposers up to v0.5 stated none.
 // Its heads write UnambiguousLog, and were the first to report their log disks.
 func (c *Configuration) LogFormat() LogFormat {
 	switch {

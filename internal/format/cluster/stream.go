@@ -8,7 +8,7 @@ const StreamFormat = MirrorFormat
 // CheckStreamFormat fails unless m excludes every server that predates streams. m may be nil.
 func (m *Map) CheckStreamFormat() error {
 	if m == nil || m.SelectFormat() < StreamFormat {
-		return fmt.Errorf("streams and the feed of objects need format %d of the cluster map: upgrade every server from release %s, and run 'chainstore admin finish-upgrade'", StreamFormat, OldestSupportedRelease)
+		return fmt.Errorf("streams and the feed of objects need format %d of the cluster map: run 'chainstore admin finish-upgrade'", StreamFormat)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAddedServersMustReadTheMapFormat(t *testing.T) {
-	for mapFormat, expectsRefusal := range map[int]bool{0: true, cluster.OldestSupportedFormat: true, cluster.LatestFormat: false} {
+	for mapFormat, expectsRefusal := range map[int]bool{0: true, cluster.HandoverFormat: true, cluster.LatestFormat: false} {
 		s := buildSnapshot()
 		s.Map.MinimumFormat = cluster.LatestFormat
 		for _, status := range s.Statuses {
@@ -24,7 +24,7 @@ func TestAddedServersMustReadTheMapFormat(t *testing.T) {
 
 func TestAddedServersMustBeOfASupportedRelease(t *testing.T) {
 	s := buildSnapshot()
-	s.Statuses["x"].CountsFailedDisks = false
+	s.Statuses["x"].MapFormat = cluster.HandoverFormat
 	if _, err := PlanAddSpares(s, buildServers("x")); err == nil || !strings.Contains(err.Error(), "x runs a release before") {
 		t.Errorf("error = %v, expected the refusal of the release", err)
 	}

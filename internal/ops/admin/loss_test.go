@@ -10,7 +10,7 @@ import (
 
 func TestPredictReplacement(t *testing.T) {
 	m := cluster.NewMap("test", [][]cluster.Server{{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
-	s := Snapshot{Map: m.Next(), Statuses: map[string]*protocol.ServerStatus{"spare": {Name: "spare", CountsFailedDisks: true, Disks: []protocol.DiskStatus{{State: protocol.DiskHealthy}}}}}
+	s := Snapshot{Map: m.Next(), Statuses: map[string]*protocol.ServerStatus{"spare": {Name: "spare", MapFormat: cluster.LatestFormat, Disks: []protocol.DiskStatus{{State: protocol.DiskHealthy}}}}}
 	expectPrediction := func(name, expected string) {
 		t.Helper()
 		m.Chains[0].FindServer(name).State = cluster.ServerLost

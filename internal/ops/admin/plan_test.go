@@ -35,7 +35,7 @@ func buildSnapshot() Snapshot {
 	s.Map.Spares = buildServers("s")
 	for name := range strings.SplitSeq("abcsxyz", "") {
 		s.Statuses[name] = &protocol.ServerStatus{
-			Name: name, Incarnation: 1, MissingBytes: new(uint64(0)), CountsFailedDisks: true,
+			Name: name, Incarnation: 1, MissingBytes: new(uint64(0)), MapFormat: cluster.LatestFormat,
 			Disks: []protocol.DiskStatus{{ID: "1", Path: "/disk/" + name, State: protocol.DiskHealthy}},
 		}
 	}
@@ -337,7 +337,7 @@ func TestOnlyAWaiverExcludesTheServersThatWouldIgnoreIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := plan.Next.CheckReaderFormat("a", cluster.HandoverFormat) != nil; actual != waivesProof {
+		if actual := plan.Next.SelectFormat() > cluster.HandoverFormat; actual != waivesProof {
 			t.Errorf("waivesProof=%t: a reader of format 3 is refused = %t", waivesProof, actual)
 		}
 	}

@@ -16,12 +16,12 @@ import (
 )
 
 func TestSnapshotRefusesAnUnsupportedRelease(t *testing.T) {
-	for _, isSupported := range []bool{false, true} {
+	for mapFormat, isSupported := range map[int]bool{0: false, cluster.HandoverFormat: false, cluster.OldestSupportedFormat: true} {
 		listener, err := platform.TCP{}.Listen("127.0.0.1:0")
 		testutil.RequireNoError(t, err)
 		defer listener.Close()
 		answerStatus := servertest.Handler(func(request *transport.Request) {
-			request.ReplyJSON(protocol.ServerStatus{Name: "a", ClusterID: "test", CountsFailedDisks: isSupported}, nil)
+			request.ReplyJSON(protocol.ServerStatus{Name: "a", ClusterID: "test", MapFormat: mapFormat}, nil)
 		})
 		server := transport.NewServer(platform.System{}, slog.New(slog.DiscardHandler))
 		defer server.Close()

@@ -10,7 +10,7 @@ import (
 func PlanFinishUpgrade(s Snapshot) (*Plan, error) {
 	plan := &Plan{Next: s.Map.Next()}
 	plan.Next.MinimumFormat = cluster.LatestFormat
-	plan.addEffect("the cluster map has format %d: servers and admin commands of %s are refused from now on, and its clients keep working",
+	plan.addEffect("the cluster map has format %d: servers and admin commands from before %s are refused from now on, and older clients keep working",
 		cluster.LatestFormat, cluster.OldestSupportedRelease)
 	plan.awaitMap()
 	return plan.finish(s.Map)

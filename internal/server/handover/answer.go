@@ -87,7 +87,7 @@ func (r *Resolver) answerObject(view *epoch.View, frozen *protocol.FrozenRequest
 		search = search.ForReader(diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()})
 	}
 	result, err := r.Finder.FindResult(view, search)
-	// A write needs no flag, and an owner of v0.5 could not decode it.
+	// A write needs no flag.
 	if result.HasUnidentifiedLoss && (frozen.NeedsManifest || query.IsForDirectory()) {
 		return protocol.FrozenAnswer{Outcome: protocol.FrozenWaived}, nil
 	}

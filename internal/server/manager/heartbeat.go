@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +58,6 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		HasAllDisks:  health.HasAllDisks && health.IsCatalogReady && !m.isRereading.Load(),
 		MissingBytes: m.Repairer.FindDeficit(view).ReportMissingBytes(),
 	}
-	heartbeat.CountsFailedDisks = !heartbeat.HasAllDisks
 	if certificate := m.certificate.Load(); certificate != nil {
 		heartbeat.CertificateID, heartbeat.CertificateError = certificate.id, certificate.failure
 		heartbeat.HasFailed = heartbeat.HasFailed || certificate.failure != ""
@@ -212,7 +210,8 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
 	}
 	if err == nil {
-		err = cmp.Or(m.verifyPeerRelease(peer, response.Incarnation), m.checkMapFormat(peer.Name, response.MapFormat))
+		m.peerMapFormats.Store(peer.Name, response.MapFormat)
+		err = m.checkMapFormat(peer.Name, response.MapFormat)
 	}
 	if err == nil {
 		err = verifier.verifyIfChanged(response.CertificateID, roundTrip)

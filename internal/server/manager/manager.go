@@ -46,8 +46,8 @@ type Manager struct {
 	ownIngestLimit     atomic.Pointer[uint64]
 	// certificate is nil without TLS.
 	certificate atomic.Pointer[certificateState]
-	// peerReleases holds a peerRelease by server name.
-	peerReleases sync.Map
+	// peerMapFormats holds, by server name, the MapFormat of its last answer to a heartbeat.
+	peerMapFormats sync.Map
 	// At most one task of each kind runs.
 	isProposing, isProbing, isChangingMap, isRereading atomic.Bool
 

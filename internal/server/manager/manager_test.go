@@ -147,7 +147,7 @@ func TestSealFencesAndReportsWhetherItReadEverything(t *testing.T) {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			f := newFixture(t, []string{"a", "b"})
 			log := f.epochs.view.Projection.ID()
-			r := request{ClusterID: servertest.ClusterID, Epoch: log, Logs: []cluster.EpochID{log}}
+			r := request{ClusterID: servertest.ClusterID, MapFormat: cluster.LatestFormat, Epoch: log, Logs: []cluster.EpochID{log}}
 			testCase.prepare(f, &r)
 			response, err := f.manager.Seal(r)
 			servertest.ExpectError(t, err, testCase.expectedError)

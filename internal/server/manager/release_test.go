@@ -12,8 +12,8 @@ import (
 )
 
 func TestServerThatCannotReadTheMapTakesNoPartInAnEpoch(t *testing.T) {
-	servertest.RunCase(t, "b reads the oldest supported format", func(t *testing.T) {
-		const peerFormat = cluster.OldestSupportedFormat
+	servertest.RunCase(t, "b runs v0.5", func(t *testing.T) {
+		const peerFormat = cluster.HandoverFormat
 		older := servertest.NewPeer(t, "b", func(request *transport.Request) {
 			if request.Type == protocol.TypeHeartbeat {
 				request.ReplyJSON(protocol.Heartbeat{Name: "b", MapFormat: peerFormat}, nil)
@@ -26,16 +26,15 @@ func TestServerThatCannotReadTheMapTakesNoPartInAnEpoch(t *testing.T) {
 			snapshot := f.topology.Snapshot()
 			snapshot.Map.MinimumFormat = format
 			p := &proposal{Manager: f.manager, base: f.epochs.view, chain: snapshot.Chain, plan: &membership.Plan{Members: []string{"a", "b"}, Reporters: []string{"a", "b"}}}
-			isRefused := format > peerFormat
-			if err := p.sealServers(); err != nil || p.members[0].Name != "a" || (len(p.members) == 1) != isRefused {
-				t.Errorf("minimum_format=%d: members = %+v, %v; expected is_refused=%t for b", format, p.members, err, isRefused)
+			if err := p.sealServers(); err != nil || p.members[0].Name != "a" || len(p.members) != 1 {
+				t.Errorf("minimum_format=%d: members = %+v, %v; expected only a", format, p.members, err)
 			}
 			_, sealError := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: f.epochs.view.Projection.ID(), MapFormat: peerFormat})
 			_, requestError := f.manager.AnswerHeartbeat(protocol.Heartbeat{ClusterID: servertest.ClusterID, Name: "b", MapFormat: peerFormat})
 			_, responseError := f.manager.exchangeHeartbeats(older, &certificateVerifier{})
 			for name, err := range map[string]error{"seal": sealError, "heartbeat request": requestError, "heartbeat response": responseError} {
-				if (err != nil) != isRefused {
-					t.Errorf("minimum_format=%d: the %s of b gets %v, expected is_refused=%t", format, name, err, isRefused)
+				if err == nil || !strings.Contains(err.Error(), "runs a release before") {
+					t.Errorf("minimum_format=%d: the %s of b gets %v, expected the refusal of its release", format, name, err)
 				}
 			}
 		}
@@ -50,21 +49,6 @@ func TestLogOfAnUnknownFormatIsNotReported(t *testing.T) {
 			projection.StatedLogFormat = format
 			_, err := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: projection.ID(), MapFormat: cluster.LatestFormat, Logs: []cluster.EpochID{projection.ID()}})
 			if isRefused := err != nil && strings.Contains(err.Error(), "log_format"); isRefused != (format > cluster.LatestLogFormat) {
-				t.Errorf("log_format=%d: error = %v", format, err)
-			}
-		})
-	}
-}
-
-func TestLogWithMarksIsNotReportedToAnEarlierRelease(t *testing.T) {
-	for _, format := range []cluster.LogFormat{cluster.UnambiguousLog, cluster.MarkedLog} {
-		servertest.RunCase(t, "seal", func(t *testing.T) {
-			f := newFixture(t, []string{"a", "b"})
-			f.topology.Snapshot().Map.MinimumFormat = 0
-			projection := f.epochs.view.Projection
-			projection.StatedLogFormat = format
-			_, err := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: projection.ID(), Logs: []cluster.EpochID{projection.ID()}})
-			if isRefused := err != nil; isRefused != (format == cluster.MarkedLog) {
 				t.Errorf("log_format=%d: error = %v", format, err)
 			}
 		})

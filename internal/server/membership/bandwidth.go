@@ -61,7 +61,7 @@ func (m *Monitor) observeFirstLink(heartbeats []protocol.Heartbeat, elapsed time
 	if link.lag == 0 {
 		*link = firstLinkState{startedAt: m.now, startBytes: heartbeats[1].ArrivedBytes}
 	}
-	isLagging := heartbeats[0].ReceiptStall >= minFirstLagStall && heartbeats[1].HasPartialBatch != nil && *heartbeats[1].HasPartialBatch
+	isLagging := heartbeats[0].ReceiptStall >= minFirstLagStall && heartbeats[1].HasPartialBatch
 	link.lag = advanceLag(link.lag, isLagging, elapsed)
 }
 

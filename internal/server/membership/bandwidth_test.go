@@ -27,7 +27,7 @@ func TestBandwidthIsTestedOnlyWhileASlowFirstLinkDelaysReceipts(t *testing.T) {
 			f := newFixture(t, testCase.server, serverNames...)
 			start := f.now
 			f.adjust = func(heartbeat *protocol.Heartbeat) {
-				heartbeat.ReceiptStall, heartbeat.HasPartialBatch = testCase.stall, new(heartbeat.Name != "a")
+				heartbeat.ReceiptStall, heartbeat.HasPartialBatch = testCase.stall, heartbeat.Name != "a"
 				heartbeat.ArrivedBytes = uint64(f.now.Sub(start).Seconds() * testCase.bytesPerSecond)
 				if heartbeat.Name == "a" {
 					heartbeat.CPUAvailability = testCase.headAvailability

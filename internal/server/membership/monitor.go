@@ -129,7 +129,7 @@ func (m *Monitor) AddEpochState(heartbeat *protocol.Heartbeat) {
 	if heartbeat.Epoch == m.projection.ID() {
 		heartbeat.ChangeReason, heartbeat.CommitStall = m.changeReason, m.commitStall
 		heartbeat.IsReceiving, heartbeat.ReceiptStall = m.transfer.isReceiving, m.transfer.receiptStall
-		heartbeat.HasPartialBatch, heartbeat.ArrivedBytes = new(m.transfer.hasPartialBatch), m.transfer.arrivedBytes
+		heartbeat.HasPartialBatch, heartbeat.ArrivedBytes = m.transfer.hasPartialBatch, m.transfer.arrivedBytes
 		// A server blames its own link when its tests identify no other.
 		if m.isSlowMemberOwn && m.slowMember != m.name {
 			heartbeat.SlowMember = m.slowMember

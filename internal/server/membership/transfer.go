@@ -106,7 +106,7 @@ func (m *Monitor) observeTailLag(heartbeats []protocol.Heartbeat, elapsed time.D
 	t, last := &m.transfer, len(heartbeats)-1
 	isLagging := last >= 2 && len(heartbeats) == len(m.projection.Members) && heartbeats[last-1].ReceiptStall >= minTailLagStall
 	for index := 1; isLagging && index <= last; index++ {
-		isLagging = heartbeats[index].HasPartialBatch != nil && *heartbeats[index].HasPartialBatch == (index == last)
+		isLagging = heartbeats[index].HasPartialBatch == (index == last)
 	}
 	t.tailLag = advanceLag(t.tailLag, isLagging, elapsed)
 }

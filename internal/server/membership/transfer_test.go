@@ -10,7 +10,7 @@ import (
 
 func TestTailIsRemovedOnlyIfItsLinkAloneIsBusyAndDelaysCommits(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		// The middle member has a partial batch in one of middlePeriod steps. Zero is a server of v0.5.
+		// The middle member has a partial batch in one of middlePeriod steps.
 		middlePeriod    int
 		stall           time.Duration
 		expectedMembers []string
@@ -19,7 +19,6 @@ func TestTailIsRemovedOnlyIfItsLinkAloneIsBusyAndDelaysCommits(t *testing.T) {
 		"equal links":          {1, time.Second, nil},
 		"slightly slower link": {3, time.Second, nil},
 		"prompt commits":       {50, minTailLagStall - 1, nil},
-		"first link not known": {0, time.Second, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "a", serverNames...)
@@ -27,10 +26,10 @@ func TestTailIsRemovedOnlyIfItsLinkAloneIsBusyAndDelaysCommits(t *testing.T) {
 			f.adjust = func(heartbeat *protocol.Heartbeat) {
 				heartbeat.ReceiptStall = testCase.stall
 				if heartbeat.Name == "c" {
-					heartbeat.HasPartialBatch = new(true)
+					heartbeat.HasPartialBatch = true
 					stepCount++
-				} else if testCase.middlePeriod > 0 {
-					heartbeat.HasPartialBatch = new(stepCount%testCase.middlePeriod == 0)
+				} else {
+					heartbeat.HasPartialBatch = stepCount%testCase.middlePeriod == 0
 				}
 			}
 			if testCase.expectedMembers == nil {

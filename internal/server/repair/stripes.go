@@ -15,7 +15,6 @@ import (
 type segmentMap []sourceFile
 
 // mapSegments lists the peers' segments that overlap listed, which is a non-empty prefix of ranges.
-// A peer of v0.5 lists none.
 func (p *pass) mapSegments(log cluster.EpochID, ranges rangeset.Set) (segments segmentMap, listed rangeset.Set) {
 	if ranges.Length() <= p.Inventory.SegmentBytes() {
 		return nil, ranges

@@ -44,7 +44,7 @@ type Config struct {
 	ArchiveDiskCount int
 	// IsReclassified makes archive disks of the log disks, and adds a new log disk.
 	IsReclassified bool
-	// HasUnfinishedUpgrade gives the cluster the map that cluster.OldestSupportedRelease would have created.
+	// HasUnfinishedUpgrade gives the cluster the map that v0.5 would have created.
 	HasUnfinishedUpgrade bool
 	// DisablesScrubber leaves damage for the test's own command to find, however long that takes.
 	DisablesScrubber bool

@@ -275,7 +275,7 @@ type ServerStatus struct {
 	StoredBytes uint64 `json:"stored_bytes"`
 	// MissingBytes of them are absent or damaged here. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes"`
-	// CountsFailedDisks is true from cluster.OldestSupportedRelease on. CheckRelease relies on that.
+	// CountsFailedDisks is always true. The commands of v0.6 refuse a server without it.
 	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`

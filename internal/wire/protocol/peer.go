@@ -54,8 +54,8 @@ type Heartbeat struct {
 	// IsFetching is true while the source of a fill is sending.
 	IsReceiving bool `json:"is_receiving,omitempty"`
 	IsFetching  bool `json:"is_fetching,omitempty"`
-	// HasPartialBatch is true if a part of a batch has recently arrived, and the rest has not. It is nil from v0.5.
-	HasPartialBatch *bool `json:"has_partial_batch,omitempty"`
+	// HasPartialBatch is true if a part of a batch has recently arrived, and the rest has not. v0.6 takes an omitted field for unknown.
+	HasPartialBatch bool `json:"has_partial_batch"`
 	// ArrivedBytes is how much of the log of Epoch has reached this member, including a part of a batch. v0.6 omits it.
 	ArrivedBytes uint64 `json:"arrived_bytes,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
@@ -90,8 +90,6 @@ type Heartbeat struct {
 	IngestLimit *uint64 `json:"ingest_limit,omitempty"`
 	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
-	// CountsFailedDisks is the negation of HasAllDisks. Only v0.5 reads it, and ignores MissingBytes unless either is true.
-	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 }
 
 // IsImpairedBeside reports whether only h has a StorageFault, and other has space unless h has too.

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +9,7 @@ import (
 
 // CheckUnused returns why the server that sent s cannot join a chain of m, or nil.
 func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
-	if err := cmp.Or(s.CheckRelease(), m.CheckReaderFormat(s.Name, s.MapFormat)); err != nil {
+	if err := m.CheckReaderFormat(s.Name, s.MapFormat); err != nil {
 		return err
 	}
 	isFailed := func(disk DiskStatus) bool { return disk.State == DiskFailed || disk.State == DiskMissing }

@@ -40,7 +40,7 @@ type HelloResponse struct {
 
 // CheckRelease fails if the server that sent s is older than cluster.OldestSupportedRelease.
 func (s *ServerStatus) CheckRelease() error {
-	if !s.CountsFailedDisks {
+	if s.MapFormat < cluster.OldestSupportedFormat {
 		return cluster.NewUnsupportedReleaseError(s.Name)
 	}
 	return nil

@@ -62,9 +62,6 @@ type session struct {
 	resolveTime atomic.Pointer[time.Time]
 	// connectCall, unless nil, has no request and ends with the dial.
 	connectCall *Call
-	// helloCalls have no request either, and end when the hello is answered and isNegotiated is set.
-	helloCalls   []*Call
-	isNegotiated bool
 	// lastProgress is the time of the last notice, or of the last part of a large response.
 	lastResponse, lastProgress time.Time
 	nextNotice                 time.Time
@@ -457,7 +454,7 @@ func (c *Client) recordResponse(s *session, header Header, body *buffer.Buffer, 
 	if call.requestType != protocol.TypeTopology {
 		s.recordOutcome(err, now)
 	}
-	call.setResult(body, err)
+	call.setResult(body, s.conn.explainRefusal(err))
 	return call
 }
 

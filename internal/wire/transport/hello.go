@@ -1,10 +1,9 @@
 package transport
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -78,36 +77,6 @@ func (c *Conn) acceptHelloResponse(body *buffer.Buffer) error {
 	return nil
 }
 
-// NegotiateVersion returns the protocol version of the current connection. It opens one if necessary, and
-// waits up to timeout for the response to its hello. A later call may get a new connection, to a server
-// of another release, so a server must refuse what it does not implement.
-func (c *Client) NegotiateVersion(ctx context.Context, timeout time.Duration) (protocol.Version, error) {
-	c.mutex.Lock()
-	if s := c.session; s != nil && s.isNegotiated {
-		c.mutex.Unlock()
-		return s.conn.Version(), nil
-	}
-	call := c.registerCall(0, protocol.TypeHello, c.runtime.NewSignal())
-	call.session.helloCalls = append(call.session.helloCalls, call)
-	c.mutex.Unlock()
-
-	call.Wait(ctx, timeout)
-	if _, err := call.Finish(); err != nil {
-		return 0, err
-	}
-	return call.Version(), nil
-}
-
-// Version returns the protocol version of the connection that has answered call.
-func (call *Call) Version() protocol.Version {
-	call.client.mutex.Lock()
-	defer call.client.mutex.Unlock()
-	if call.session.conn == nil {
-		return protocol.OldestVersion
-	}
-	return call.session.conn.Version()
-}
-
 // finishHello takes over body, which is the response to the hello of s.
 func (c *Client) finishHello(s *session, body *buffer.Buffer) error {
 	if err := s.conn.acceptHelloResponse(body); err != nil {
@@ -118,14 +87,15 @@ func (c *Client) finishHello(s *session, body *buffer.Buffer) error {
 	s.lastResponse = c.runtime.Now()
 	// The timeouts of the first calls then exclude the handshakes.
 	s.lastProgress = s.lastResponse
-	s.isNegotiated = true
-	for _, call := range s.helloCalls {
-		if s.calls[call.id] == call {
-			call.complete(nil)
-		}
-	}
-	s.helloCalls = nil
 	return nil
+}
+
+// explainRefusal adds the likely cause to err if a server of an unsupported release has refused a request on c.
+func (c *Conn) explainRefusal(err error) error {
+	if errors.Is(err, protocol.InvalidArgument) && protocol.Version(c.negotiatedVersion.Load()) == protocol.OldestVersion {
+		return protocol.Errorf(protocol.InvalidArgument, "%s; %v", protocol.AsError(err).Message, cluster.NewUnsupportedReleaseError("its server"))
+	}
+	return err
 }
 
 // Version returns the protocol version of the request's connection.

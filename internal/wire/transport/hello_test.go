@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,14 +33,9 @@ func startVersionServer(t *testing.T) (address string) {
 	return listener.(interface{ Addr() net.Addr }).Addr().String()
 }
 
-func TestClientAndHandlerHaveTheLatestVersion(t *testing.T) {
+func TestHandlerHasTheLatestVersion(t *testing.T) {
 	client := NewClient(platform.System{}, platform.TCP{}, startVersionServer(t), "")
 	defer client.Disconnect()
-	for range 2 {
-		if actual, err := client.NegotiateVersion(t.Context(), time.Minute); err != nil || actual != protocol.LatestVersion {
-			t.Errorf("client's version = %d, %v; expected %d", actual, err, protocol.LatestVersion)
-		}
-	}
 	var actual protocol.Version
 	if err := client.CallJSON(t.Context(), protocol.TypeStatus, nil, &actual, time.Minute); err != nil || actual != protocol.LatestVersion {
 		t.Errorf("handler's version = %d, %v; expected %d", actual, err, protocol.LatestVersion)
@@ -89,12 +85,17 @@ func TestClientChecksTheSelectedVersion(t *testing.T) {
 	// The expected version 0 stands for an error.
 	for response, expected := range map[string]protocol.Version{"": 1, `{"version":1}`: 1, `{"version":2}`: 2, `{"version":0}`: 0, `{"version":1000}`: 0, "{": 0} {
 		network := &memoryNetwork{passesHello: true, handle: func(conn *Conn, header Header, _ *buffer.Buffer) {
+			if header.Type != protocol.TypeHello {
+				conn.Send(Frame{Type: protocol.TypeError, CallID: header.CallID, Prefix: EncodeJSON(protocol.Errorf(protocol.InvalidArgument, "unknown request"))})
+				return
+			}
 			conn.Send(Frame{Type: protocol.TypeReply}) // A notice may precede the response.
 			conn.Send(Frame{Type: protocol.TypeReply, CallID: header.CallID, Prefix: []byte(response)})
 		}}
 		runClientTest(t, network, "", func(t *testing.T, client *Client) {
-			if actual, err := client.NegotiateVersion(t.Context(), time.Second); actual != expected || (err == nil) != (expected != 0) {
-				t.Errorf("response %q: client's version = %d, %v; expected %d", response, actual, err, expected)
+			err := client.CallJSON(t.Context(), protocol.TypeWatch, nil, nil, time.Second)
+			if errors.Is(err, protocol.InvalidArgument) != (expected != 0) || strings.Contains(err.Error(), "runs a release before") != (expected == protocol.OldestVersion) {
+				t.Errorf("response %q: refusal = %v, expected one at version %d", response, err, expected)
 			}
 			stream, _ := network.Dial("", 0) // It fails only without a handler.
 			conn := NewConn(platform.System{}, stream)
@@ -105,12 +106,4 @@ func TestClientChecksTheSelectedVersion(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestNegotiationWithASilentServerTimesOut(t *testing.T) {
-	runClientTest(t, &memoryNetwork{handle: echoRequest}, "", func(t *testing.T, client *Client) {
-		if _, err := client.NegotiateVersion(t.Context(), time.Second); !errors.Is(err, ErrTimeout) {
-			t.Errorf("error = %v, expected %v", err, ErrTimeout)
-		}
-	})
 }

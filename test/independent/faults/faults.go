@@ -32,8 +32,6 @@ type Options struct {
 	BurstBytes int64
 	// UpgradeBinary, unless empty, replaces the cluster's release host by host. The episodes then run between the hosts, and Duration is ignored.
 	UpgradeBinary string
-	// RaisesFormat means that the cluster's release cannot read the map of UpgradeBinary.
-	RaisesFormat bool
 }
 
 // injector is the state that an episode works with.
@@ -74,7 +72,7 @@ func Run(ctx context.Context, cluster *Cluster, options Options, faults *history
 	}
 	listOrder := random.Perm
 	if options.UpgradeBinary != "" {
-		selected, listOrder, options.Duration = planUpgrade(options.UpgradeBinary, options.RaisesFormat, selected), listIndexes, 0
+		selected, listOrder, options.Duration = planUpgrade(options.UpgradeBinary, selected), listIndexes, 0
 	}
 	deadline := time.Now().Add(options.Duration)
 	for {

@@ -66,7 +66,6 @@ func (l *lane) estimateBacklog(now time.Time, maxAge time.Duration) int {
 }
 
 // OpenLanes returns lanes for the stream chain to the successor at address, or nil if a request fails.
-// A successor of v0.5 refuses them.
 func (d *Dialer) OpenLanes(chain Stream, address string) *Lanes {
 	opened := &Lanes{runtime: d.Runtime, chain: chain.Conn, roundTrip: chain.roundTrip}
 	for index := 0; index < shortLinkLaneCount || opened.isLong() && index < longLinkLaneCount; index++ {
