@@ -62,3 +62,14 @@ A heartbeat still sends `counts_failed_disks`, which 2f5e6884 reads.
 
 Six earlier runs violated no promise either. One failed because R18 had no assertion: its only episode lasted 15 ms. The scans replaced that.
 In a real cluster of 785233b, one upgraded server stayed out and raised the alarm while appends continued. With all three upgraded, the chain was healthy and had its data.
+
+## The end of v0.5
+
+The oldest supported release is now v0.6. Every heartbeat, seal, relayed request and change of the map already states the newest format that its sender reads, and v0.6 is the first with format 4.
+One comparison therefore replaced the status request per process, the waiting call for a hello, and the fallbacks for several ranges and for subscriptions.
+
+- Refusing in the transport's hello was rejected. A refused server would look silent to the guards of `declare-lost` and of a restore, which must see that it runs.
+  A client instead adds the upgrade step to an `invalid_argument` from a server of protocol version 1.
+- Clients of v0.5 are still served, as before: their appends work, and the refusals that protect them are a few lines.
+- A map of format 3 and its logs without marks stay, for a cluster that has not run `finish-upgrade`. So does the check of every server before the format rises, since v0.6 can still have v0.5 beside it.
+- The status keeps `counts_failed_disks`, by which the commands of v0.6 recognize a supported server.

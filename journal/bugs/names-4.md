@@ -15,3 +15,15 @@ No append failed in three runs, against 10 of 12 in one run without it, and the 
 It was rejected for a risk that follows from the design and was not reproduced. The map would not name
 every chain that holds names of a slot. If the old owner were destroyed before the publication, those objects would read as absent and could
 be written again. A safe version first commits the intended grants to the map, which needs a new map format. That was not built.
+
+## The other ways to close the window
+
+None was built, since each has a trace against it.
+
+| Option | Why not |
+| --- | --- |
+| The old owner takes names again while the publication is unanswered | The publication may be stored. The recipient then asks for absence only up to the freeze, and a name gets two values. This is the late commit of [record-11](record-11.md), which the model shows |
+| One transaction commits the freeze and the map | The recipient could get a proof of absence from the only server that has stored the freeze. If that server and the registry are lost, the rebuilt epoch can seal a longer log, whose unacknowledged binding precedes an acknowledged one. The old owner would have to withhold proofs until all its members have stored the freeze, which servers of v0.6 do not |
+| Publish the intent first | A new map format, as above |
+
+Each would also leave the outage in the same operation: a freeze is an epoch change, so a registry that fails a moment earlier stops the whole chain (record-11).
