@@ -34,7 +34,7 @@ func (m *Map) StateFormat() *Map {
 
 // NewUnsupportedReleaseError describes the program called name, which is older than OldestSupportedRelease.
 func NewUnsupportedReleaseError(name string) error {
-	return fmt.Errorf("%s runs a release before %s: upgrade every server to %[2]s first, or stop all servers and start them with this release", name, OldestSupportedRelease)
+	return fmt.Errorf("%s runs a release before %s: upgrade it. Upgrade every server to %[2]s first, or stop all servers and start them with this release", name, OldestSupportedRelease)
 }
 
 // LogFormat says how the log of an epoch is written, and so how it must be recovered and sealed.
