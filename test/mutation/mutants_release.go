@@ -26,7 +26,7 @@ var _ = registerMutants([]mutant{
 		{"server/manager/release.go", "format > cluster.LatestLogFormat", "format < 0"},
 	}},
 	{"Upgrade", "The map gets a format that a server cannot read", testID{"test/rules", "TestMapFormatRisesOnlyOnceEveryServerReadsIt"}, []edit{
-		{"server/release.go", "next.CheckReaderFormat(server.Name, status.MapFormat)", "nil"},
+		{"server/release.go", "status.MapFormat)", "max(status.MapFormat, cluster.LatestFormat))"},
 	}},
 	{"Upgrade", "An older server may commit a change without its new field", testID{"test/admin", "TestChangeWithANewFieldStatesItsFormat"}, []edit{
 		{"../client/admin.go", "next = next.StateFormat()", ""},
