@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -9,7 +10,13 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// firstEpochTimeout is how long a listing of losses waits for the history on a spare that has just joined its chain.
+const firstEpochTimeout = 5 * time.Second
+
 func (s *Server) listLosses(request protocol.LossRequest) (protocol.LossResponse, error) {
+	if s.epochs.View().Projection == nil {
+		s.epochs.WaitForEpoch(1, firstEpochTimeout)
+	}
 	view := s.epochs.View()
 	switch {
 	case request.Cursor.Offset%batch.Alignment != 0:

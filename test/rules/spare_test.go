@@ -151,3 +151,14 @@ func TestSpaceThatARepairNeedsTakesNoAppend(t *testing.T) {
 		s.appendBlob("stored")
 	})
 }
+
+func TestSpareThatHasJustJoinedListsItsLosses(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		spare := s.addMachine("d")
+		s.addSpares(spare)
+		s.waitUntil("d has a map", func() bool { return spare.getStatus().MapVersion > 0 })
+		s.changeMap(func(next *cluster.Map) { s.requireNoError(next.ReplaceServer(s.c.name, next.Spares[0])) })
+		s.sendJSON(spare, protocol.TypeLosses, protocol.LossRequest{}).expectReply()
+	})
+}

@@ -40,7 +40,7 @@ func (t *Tracker) Admit(requested cluster.EpochID) (*View, error) {
 		t.Logger.Debug("server wedged", "request_epoch", requested.Number, "server_epoch", current.Number)
 	}
 	if isUnknown && (!view.IsServing() || t.Confirm(view) != nil) {
-		t.waitForEpoch(requested.Number)
+		t.WaitForEpoch(requested.Number, adoptionTimeout)
 		view = t.View()
 	}
 	switch {
@@ -56,11 +56,12 @@ func (t *Tracker) Admit(requested cluster.EpochID) (*View, error) {
 	return view, nil
 }
 
-func (t *Tracker) waitForEpoch(number uint64) {
+// WaitForEpoch looks for newer epochs, and returns once the history has number, or after timeout.
+func (t *Tracker) WaitForEpoch(number uint64, timeout time.Duration) {
 	t.RequestCatchUp()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.adopted.WaitUntil(t.Runtime, &t.mutex, adoptionTimeout, func() bool { return t.View().History.Length() >= number })
+	t.adopted.WaitUntil(t.Runtime, &t.mutex, timeout, func() bool { return t.View().History.Length() >= number })
 }
 
 // ExchangeWatermark is AnswerConfirmation that also takes the watermark of request, and returns this member's.
