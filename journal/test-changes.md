@@ -421,3 +421,15 @@ Two new tests were changed:
 - `TestP5ChainWithoutAWritableLogDiskKeepsItsEpoch` let all disks recover at once. No failed write removes a member any more, so it now requires appends while one disk still fails.
 
 The reader wrote those two changes and the last two restorations, so they have had no second reader.
+
+## The end of v0.5
+
+Programs of v0.5 are [refused](release-versions.md#the-end-of-v05), so the tests that admitted them changed with that rule.
+
+| Change | Why it is as strict |
+| --- | --- |
+| `TestServerThatCannotReadTheMapTakesNoPartInAnEpoch`, `TestEarlierReleaseCannotUndoRevocations` and the release tests of `admin` expect the refusal of format 3 under every map | They refused it only under a map of format 4 |
+| `TestLogWithMarksIsNotReportedToAnEarlierRelease` and its mutant are gone | The first of those tests refuses such a proposer for every log |
+| The rule tests imitate an unsupported release by its map format. `TestUpgradedServerStaysOutOfAChainOfAnUnsupportedRelease` has one such server instead of two | Two imitations would refuse each other. It still requires no answer, no epoch and an alarm per peer |
+| The tests of `Client.NegotiateVersion`, of the fallback for several ranges, of a heartbeat without `has_partial_batch`, and the rolling upgrade from v0.5 are gone | So is their code. `TestClientChecksTheSelectedVersion` checks the same responses through a call |
+| The client's mock answers a subscription with "list again" instead of refusing it | The followers' tests are unchanged |
