@@ -8,4 +8,5 @@
 - **Fix:** The segments form the pack's [supplement](../supplements.md), and the peers copy their batches. Their names and keys are retained, which ends an earlier waiver.
   The command now refuses only if they are unreadable, or too large to index.
 - **Test:** `TestRestoredSegmentUnderATruncatedPackIsRead`, `TestR14SegmentThatIsRestoredUnderAPartialPackEndsItsWaiver`, `TestR14WaiverNeverCoversANameThatASegmentUnderAPartialPackHad`.
+  On real processes, the restored blobs were readable after the declaration, and the next one answered `data_lost`.
 - **Cost:** Up to 128 MiB of RAM. A start waits for the scan of the segments beside a partial pack.
