@@ -99,8 +99,12 @@ func (e *exchange) recordRateRefusal(now time.Time) {
 	queue.permitCount = 0
 	queue.resumeTime = now.Add(time.Duration(e.err.RetryAfterMilliseconds) * time.Millisecond)
 	queue.trialTime = queue.resumeTime
-	if e.err.QuotaName != "" {
+	if e.err.QuotaName != "" && e.epoch > queue.repeatCheckEpoch {
 		queue.repeatCheckEpoch = e.epoch
+		// Those that have joined since the epoch's start have made no check yet.
+		for _, waiting := range queue.waiting.turns {
+			waiting.operation.signal.Notify()
+		}
 	}
 }
 
@@ -162,7 +166,11 @@ func (e *exchange) awaitRateTurn(epoch uint64, now time.Time) (retryTime time.Ti
 		e.rate.join(r.queues[name], now)
 	}
 	queue := e.rate.queue
-	if queue == nil || e.rate.position == nil && e.needsRepeatCheck(write, epoch) {
+	if queue == nil {
+		return time.Time{}
+	}
+	if e.needsRepeatCheck(write, epoch) {
+		queue.waiting.leave(&e.rate.position)
 		return time.Time{}
 	}
 	if !queue.waiting.join(&e.rate.position, e.operation) {

@@ -137,6 +137,25 @@ func TestRateQuotaDelaysNoRepeatAndKeepsTheOrderOfNewKeys(t *testing.T) {
 	})
 }
 
+func TestRateQuotaDelaysNoRepeatAfterAnEpochChange(t *testing.T) {
+	const newCount, repeatCount, maxLatency = 20, 60, 5 * time.Second
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "lab1/camera", "frame", WithIdempotencyKey("stored"))
+		m.limitByQuota(m.chains[0], time.Second)
+		m.scheduler.After(2*time.Second, func() { m.changeEpoch(0, 1, 2) })
+		platform.RunParallel(m.process, newCount+repeatCount, newCount+repeatCount, func(index int) {
+			if index >= repeatCount {
+				m.appendText(c, "lab1/camera", "frame")
+				return
+			}
+			m.scheduler.Sleep(2*time.Second + time.Duration(index)*50*time.Millisecond)
+			if _, latency := m.appendText(c, "lab1/camera", "frame", WithIdempotencyKey("stored")); latency > maxLatency {
+				t.Errorf("latency of repeat %d = %v, expected at most %v", index, latency, maxLatency)
+			}
+		})
+	})
+}
+
 // Once the camera's quota has refused its writes, that of its lab refuses the first attempt of each.
 func TestWriteThatTwoRateQuotasDelayAdvancesBothQueues(t *testing.T) {
 	// A queue without receipts starts one write per maxRateWait.

@@ -149,7 +149,9 @@ type session struct {
 	listedMap        *cluster.Map
 	// storedMapVersion and storedLists have been read back.
 	storedMapVersion uint64
-	storedLists      map[string]*cluster.RevocationList
+	// storedMap is nil, or the latest that this session has listed or stored.
+	storedMap   *cluster.Map
+	storedLists map[string]*cluster.RevocationList
 	// unstoredAuthorities precede the next map.
 	unstoredAuthorities []string
 	// polledAddresses have a task that runs runTaskPolls.

@@ -48,7 +48,7 @@ func (s *session) loadMetadata(ctx context.Context) error {
 	}
 	s.withMutex(func() {
 		s.storedLists, s.storedMapVersion = lists, 0
-		s.listedMap, s.listedMapVersion = stored, listedVersion
+		s.storedMap, s.listedMap, s.listedMapVersion = stored, stored, listedVersion
 		s.unstoredAuthorities = slices.DeleteFunc(slices.Clone(s.Authorities), func(fingerprint string) bool { return slices.Contains(authorities, fingerprint) })
 		if isStored {
 			s.storedMapVersion = m.Version
@@ -141,6 +141,9 @@ func (s *session) storeMap(version uint64) error {
 			return err
 		}
 	}
+	if err := s.checkAgainstStoredMap(m); err != nil {
+		return err
+	}
 	for _, handover := range m.Handovers {
 		if err := s.storeHandover(handover.Chain, cmp.Or(handover.FallbackEpoch, handover.Epoch.Number)); err != nil {
 			return fmt.Errorf("map version %d names epoch %d of chain %d: %w", m.Version, handover.Epoch.Number, handover.Chain, err)
@@ -149,8 +152,22 @@ func (s *session) storeMap(version uint64) error {
 	if err := s.writeObject(layout.Key{Kind: layout.KindMap, Number: m.Version}, m.Encode()); err != nil {
 		return err
 	}
-	s.withMutex(func() { s.storedMapVersion = m.Version })
+	s.withMutex(func() { s.storedMap, s.storedMapVersion = m, m.Version })
 	return nil
+}
+
+// checkAgainstStoredMap follows the upload of the lists of m, whose content an earlier comparison may have lacked.
+func (s *session) checkAgainstStoredMap(m *cluster.Map) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.storedMap == nil || s.storedMap.Version >= m.Version {
+		return nil
+	}
+	// The next poll has the registry confirm the difference.
+	if err = s.checkMaps(m, nil, s.storedMap, 0); err != nil {
+		s.listedMap, s.listedMapVersion = s.storedMap, s.storedMap.Version
+	}
+	return err
 }
 
 func (s *session) storeAuthorities() error {

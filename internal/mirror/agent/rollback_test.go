@@ -116,3 +116,17 @@ func TestNothingThatFollowsARotationIsUploadedWithTheRetiredKeys(t *testing.T) {
 		f.checkUploads(t, "projections 1", "projections 1", "maps 1", "maps 1")
 	})
 }
+
+func TestNewListHidesNoLostRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := openFixture(t, cluster.Mirror{Generation: 1})
+		mirrored, rolledBack := f.getMap().Next(), f.getMap().Next()
+		mirrored.RevokedTokens, rolledBack.RevokedTokens = []string{"0000000000000001"}, []string{"0000000000000002"}
+		current, lists := rolledBack.CompactRevocations()
+		f.withMutex(func() { f.clusterMap, f.storedMap, f.storedLists[lists[0].Name] = current, mirrored, lists[0] })
+		if err := f.storeMap(current.Version); !errors.Is(err, lineage.ErrMapNotContained) || f.listedMap != mirrored {
+			t.Errorf("storeMap = %v, expected %v, and a comparison at the next poll", err, lineage.ErrMapNotContained)
+		}
+		f.checkUploads(t)
+	})
+}

@@ -5,6 +5,8 @@ package repository
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
@@ -35,26 +37,40 @@ func (w packEndsWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// restoreEnds overwrites the parts of data, which was read at offset of the pack of record, that record has.
-func restoreEnds(record *layout.PackRecord, data []byte, offset int64) {
-	copyOverlap := func(source []byte, sourceOffset int64) {
-		if start := max(offset, sourceOffset); start-offset < int64(len(data)) && start-sourceOffset < int64(len(source)) {
-			copy(data[start-offset:], source[start-sourceOffset:])
-		}
-	}
-	copyOverlap(record.EncryptedStart, 0)
-	copyOverlap(record.EncryptedEnd, record.EncryptedBytes-int64(len(record.EncryptedEnd)))
+// recordedObject is an encrypted pack with the size and the ends that record has. Only the rest comes from stored.
+type recordedObject struct {
+	record layout.PackRecord
+	stored io.ReaderAt
 }
 
-// RecoverPack is OpenPack that takes the start and the end from the pack's record if the pack does not open with its own.
+func (o recordedObject) ReadAt(destination []byte, offset int64) (count int, err error) {
+	start, end := o.record.EncryptedStart, o.record.EncryptedEnd
+	endOffset := o.record.EncryptedBytes - int64(len(end))
+	for err == nil && count < len(destination) {
+		rest, position, partBytes := destination[count:], offset+int64(count), 0
+		switch {
+		case position >= o.record.EncryptedBytes:
+			err = io.EOF
+		case position < int64(len(start)):
+			partBytes = copy(rest, start[position:])
+		case position >= endOffset:
+			partBytes = copy(rest, end[position-endOffset:])
+		default:
+			partBytes, err = o.stored.ReadAt(rest[:min(int64(len(rest)), endOffset-position)], position)
+		}
+		count += partBytes
+	}
+	return count, err
+}
+
+// RecoverPack is OpenPack that takes the size, the start and the end from the pack's record if the pack does not open with its own.
 func (r *Repository) RecoverPack(ctx context.Context, entry Entry) (pack.Reader, error) {
 	reader, _, failure := r.OpenPack(ctx, entry)
 	if !IsObjectFailure(failure) || errors.Is(failure, protocol.NotFound) || r.CheckSizeIsKnown(entry) != nil {
 		return reader, failure
 	}
 	for _, kind := range []layout.Kind{layout.KindVerified, layout.KindIncomplete} {
-		var record layout.PackRecord
-		err := r.ReadJSON(ctx, entry.LocateRecord(kind, entry.SizeBytes), &record)
+		record, err := r.readPackRecord(ctx, entry, kind)
 		if err == nil {
 			reader, _, err = r.openPack(ctx, entry, record)
 		}
@@ -64,4 +80,19 @@ func (r *Repository) RecoverPack(ctx context.Context, entry Entry) (pack.Reader,
 		failure = SelectFailure(failure, err)
 	}
 	return reader, failure
+}
+
+// readPackRecord lists the log's records of kind only if none has the size of entry in its key.
+func (r *Repository) readPackRecord(ctx context.Context, entry Entry, kind layout.Kind) (record layout.PackRecord, err error) {
+	if err = r.ReadJSON(ctx, entry.LocateRecord(kind, entry.SizeBytes), &record); !errors.Is(err, protocol.NotFound) {
+		return record, err
+	}
+	var keys []layout.Key
+	if listErr := r.listGeneration(ctx, entry.Ancestor, kind.LogPrefix(entry.Chain, entry.Log), func(listed Entry) { keys = append(keys, listed.Key) }); listErr != nil {
+		return record, listErr
+	}
+	if index := slices.IndexFunc(keys, func(key layout.Key) bool { return key.LocatePack() == entry.Key }); index >= 0 {
+		err = r.ReadJSON(ctx, keys[index], &record)
+	}
+	return record, err
 }

@@ -2,12 +2,17 @@ package repository_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
 	"github.com/rivenmoor/chainstore/internal/mirror/repository"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -47,6 +52,48 @@ func TestPackIsRecoveredWithoutItsHeaderAndLastUnit(t *testing.T) {
 			actual := make([]byte, sizeBytes)
 			if count, err := reader.File.ReadAt(actual, 0); count != sizeBytes || !bytes.Equal(actual, file) {
 				t.Errorf("read of the recovered pack = %d bytes, %v; expected its file", count, err)
+			}
+		})
+	}
+}
+
+// failingStore fails each read of a pack that includes one of offsets.
+type failingStore struct {
+	objectstore.Store
+	offsets []int64
+}
+
+func (s failingStore) Get(ctx context.Context, key string, offset, lengthBytes int64) (io.ReadCloser, error) {
+	if strings.Contains(key, "/packs/") && slices.ContainsFunc(s.offsets, func(bad int64) bool { return offset <= bad && bad < offset+lengthBytes }) {
+		return nil, objectstore.ErrUnreadable
+	}
+	return s.Store.Get(ctx, key, offset, lengthBytes)
+}
+
+func TestPackIsRecoveredWithAnotherSizeOrUnreadableEnds(t *testing.T) {
+	const unit = repository.EncryptionUnitBytes
+	for _, addedBytes := range []int64{0, -1, 10, -3 * unit} {
+		t.Run(fmt.Sprint("added_bytes=", addedBytes), func(t *testing.T) {
+			f, file := loadFixture(t, latestFixture), history.GeneratePayload(1, 40*unit)
+			key := f.listKeys(t, layout.KindPack)[0]
+			key.Attempt++
+			entry, store := storePack(t, f.repository, key, file), failingStore{Store: f.store}
+			if entry.SizeBytes += addedBytes; addedBytes == 0 {
+				store.offsets = []int64{0, entry.SizeBytes - 1}
+			}
+			testutil.RequireNoError(t, os.Truncate(f.locate(key), entry.SizeBytes))
+			source, err := repository.Open(t.Context(), store, f.keys, f.repository.Root)
+			testutil.RequireNoError(t, err)
+			reader, err := source.RecoverPack(t.Context(), entry)
+			testutil.RequireNoError(t, err)
+			actual := make([]byte, unit)
+			for _, offset := range []int64{0, 20 * unit, 39 * unit} {
+				if _, err := reader.File.ReadAt(actual, offset); !bytes.Equal(actual, file[offset:][:unit]) {
+					t.Errorf("read at offset %d: error = %v, expected the file's bytes", offset, err)
+				}
+			}
+			if _, err := reader.File.ReadAt(actual, 38*unit); addedBytes < -unit && !errors.Is(err, protocol.ChecksumMismatch) {
+				t.Errorf("read of a truncated unit = %v, expected %v", err, protocol.ChecksumMismatch)
 			}
 		})
 	}

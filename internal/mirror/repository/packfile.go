@@ -26,16 +26,16 @@ type packFile struct {
 
 // OpenPack returns a reader of a stored pack. It is not safe for concurrent use.
 func (r *Repository) OpenPack(ctx context.Context, entry Entry) (reader pack.Reader, sizeBytes int64, err error) {
-	return r.openPack(ctx, entry, layout.PackRecord{})
+	return r.openPack(ctx, entry, layout.PackRecord{EncryptedBytes: entry.SizeBytes})
 }
 
-// openPack takes the parts of the object that record has from that.
+// openPack takes the size of the object, and the parts that record has, from that.
 func (r *Repository) openPack(ctx context.Context, entry Entry, record layout.PackRecord) (reader pack.Reader, sizeBytes int64, err error) {
 	if err := r.CheckSizeIsKnown(entry); err != nil {
 		return pack.Reader{}, 0, err
 	}
-	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, record: record, requestBytes: readAheadBytes}
-	content, sizeBytes, err := age.DecryptReaderAt(source, entry.SizeBytes, r.identities...)
+	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, requestBytes: readAheadBytes}
+	content, sizeBytes, err := age.DecryptReaderAt(recordedObject{record, source}, record.EncryptedBytes, r.identities...)
 	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content, sizeBytes}}
 	return reader, sizeBytes, r.classifyDecryptionError(ctx, entry.Key, source.err, err)
 }
@@ -58,7 +58,6 @@ type bufferedObject struct {
 	ctx          context.Context
 	repository   *Repository
 	entry        Entry
-	record       layout.PackRecord
 	requestBytes int
 	offset       int64
 	data         []byte
@@ -66,12 +65,12 @@ type bufferedObject struct {
 	err error
 }
 
-var errTruncated = errors.New("it is shorter than its listed size")
+var errTruncated = errors.New("it is shorter than its listed or recorded size")
 
 func (o *bufferedObject) ReadAt(destination []byte, offset int64) (int, error) {
-	end := min(offset+int64(len(destination)), o.entry.SizeBytes)
-	if offset >= end {
-		return 0, io.EOF
+	end := offset + int64(len(destination))
+	if end > o.entry.SizeBytes {
+		return 0, errTruncated
 	}
 	if offset < o.offset || end > o.offset+int64(len(o.data)) {
 		o.offset = offset
@@ -79,16 +78,11 @@ func (o *bufferedObject) ReadAt(destination []byte, offset int64) (int, error) {
 			o.data = nil
 			return 0, o.err
 		}
-		restoreEnds(&o.record, o.data, offset)
 		if int64(len(o.data)) < end-offset {
 			return 0, errTruncated
 		}
 	}
-	count := copy(destination, o.data[offset-o.offset:])
-	if count < len(destination) {
-		return count, io.EOF
-	}
-	return count, nil
+	return copy(destination, o.data[offset-o.offset:]), nil
 }
 
 func (o *bufferedObject) fetchRange(start, end int64) ([]byte, error) {
