@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -70,7 +69,7 @@ func (o *operation) resolveMapConflict(next *ClusterMap, conflict error, isAmbig
 		return err
 	case m.Version > next.Version:
 		return protocol.Errorf(ErrUnavailable, "version %d of the cluster map may be this change, but version %d has replaced it", next.Version, m.Version)
-	case bytes.Equal(m.Encode(), next.Encode()):
+	case m.HasContentOf(next):
 		return nil
 	}
 	return conflict

@@ -43,14 +43,7 @@ func selectMapFor(principal access.Principal, mapFormat int, m *cluster.Map) *cl
 	case principal.Authorize(access.ListRevocations, nil) != nil:
 		reduced := m.OmitRevocations()
 		reduced.Quotas = slices.DeleteFunc(slices.Clone(m.Quotas), func(quota cluster.Quota) bool { return !principal.OverlapsName(quota.Name) })
-		reduced.Chains = slices.Clone(m.Chains)
-		for index, chain := range m.Chains {
-			if chain.Gap != nil {
-				reduced.Chains[index].Gap = new(*chain.Gap)
-				reduced.Chains[index].Gap.QuotaBytes = nil
-			}
-		}
-		return reduced
+		return reduced.OmitQuotaBytes()
 	case principal.Authorize(access.CopyLogs, nil) == nil && max(mapFormat, 1) < m.SelectFormat():
 		// An older server or mirror agent would ignore the revocation lists and the handovers.
 		return nil

@@ -86,7 +86,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/mirror.go", "!= nil && !f.mayHaveRecord(history, request, seal.Epoch)", "!= nil && request.FromEpoch < seal.Epoch && concernsBytes(request.Query.Kind)"},
 	}},
 	{"R27", "A file of an unknown epoch is invalid after the restore of a site", gapWithoutLogTest, []edit{
-		{"mirror/recovery/site.go", "chain.Gap.HasUnknownEpochs = true", "chain.Gap.HasUnknownEpochs = false"},
+		{"mirror/recovery/site.go", "chain.Gap.QuotaBytes = true, nil", "chain.Gap.QuotaBytes = false, nil"},
 	}},
 	{"R27", "A client that ignores the flag gets an incomplete listing", gapAnswersTest, []edit{
 		{"server/tail/tail.go", "page.HasUnidentifiedLoss && !list.AcceptsUnidentifiedLoss &&", "false &&"},

@@ -53,13 +53,13 @@ var _ = registerMutants([]mutant{
 		{"server/membership/slow.go", "max(2*t.backoff,", "max(t.backoff,"},
 	}},
 	{"P5", "A late receipt stops no probe", testID{"client", "TestLateReceiptsStopProbesAndDials"}, []edit{
-		{"../client/router.go", "latency >= minOverloadLatency", "latency < 0"},
+		{"../client/router.go", "serverLatency >= minOverloadLatency", "serverLatency < 0"},
 	}},
 	{"P5", "A starved client dials at once", testID{"client", "TestStarvedClientDelaysItsSearchForALimitedTime"}, []edit{
 		{"../client/operation.go", "p.budget.recordLag(lag, now)", ""},
 	}},
 	{"P5", "A client that hears no server closes its connections", testID{"client", "TestCutOffClientDialsRarelyAndKeepsItsConnections"}, []edit{
-		{"../client/reconnect.go", "timeout = maxSilence //", "timeout += 0 //"},
+		{"../client/reconnect.go", "if isAcknowledged || !isLinkProven {", "if isAcknowledged {"},
 	}},
 	{"P5", "A client that hears no server dials in a burst", testID{"client", "TestCutOffClientDialsRarelyAndKeepsItsConnections"}, []edit{
 		{"client/placement/budget.go", "\t\tb.DelayDials(now)\n", ""},
@@ -74,7 +74,7 @@ var _ = registerMutants([]mutant{
 		{"../client/ratequeue.go", "if !queue.waiting.join(&e.rate.position, e.operation) {", "if !queue.waiting.join(&e.rate.position, e.operation) && e.callCount > 0 {"},
 	}},
 	{"P5", "All clients connect to the next head at once", testID{"client", "TestClientsOfABusyServerSpreadTheirSearchesForItsSuccessor"}, []edit{
-		{"../client/router.go", "spread >= minPollSpread", "spread < 0"},
+		{"../client/reconnect.go", "spread < minPollSpread", "spread >= 0"},
 	}},
 	{"P5", "The search of an outage ignores the budget", testID{"client", "TestRestartOfAFleetCostsFewDialsAndConnections"}, []edit{
 		{"../client/probe.go", "pool.budget.withdraw(expense, claim, now)", "(time.Time{})"},

@@ -45,6 +45,24 @@ func (g *Gap) FindLastEpoch() uint64 {
 	return g.Logs[len(g.Logs)-1].Epoch
 }
 
+// OmitQuotaBytes returns a shallow copy of m without any Gap.QuotaBytes.
+func (m *Map) OmitQuotaBytes() *Map {
+	reduced := *m
+	reduced.Chains = slices.Clone(m.Chains)
+	for index, chain := range m.Chains {
+		if chain.Gap != nil {
+			reduced.Chains[index].Gap = new(*chain.Gap)
+			reduced.Chains[index].Gap.QuotaBytes = nil
+		}
+	}
+	return &reduced
+}
+
+// HasContentOf reports whether m equals other, apart from Gap.QuotaBytes, which a server of v0.6 drops from its copy.
+func (m *Map) HasContentOf(other *Map) bool {
+	return slices.Equal(m.OmitQuotaBytes().Encode(), other.OmitQuotaBytes().Encode())
+}
+
 // AddGapLog adds added to the chain's Gap, or raises the length that it has.
 func (c *Chain) AddGapLog(added GapLog) {
 	if c.Gap == nil {

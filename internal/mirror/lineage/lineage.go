@@ -3,7 +3,6 @@
 package lineage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,7 +35,7 @@ func CheckMap(current, mirrored *cluster.Map, lists map[string]*cluster.Revocati
 	if err := CheckMapVersion(current, mirrored.Version); err != nil {
 		return err
 	}
-	if current.Version == mirrored.Version && !bytes.Equal(current.Encode(), mirrored.Encode()) {
+	if current.Version == mirrored.Version && !current.HasContentOf(mirrored) {
 		return fmt.Errorf("%w: version %d of the cluster map had other content", ErrMapNotContained, current.Version)
 	}
 	if len(current.Chains) < len(mirrored.Chains) {

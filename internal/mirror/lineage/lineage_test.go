@@ -29,3 +29,16 @@ func TestLaterMapMustHaveTheMirroredRevocations(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfV06WithoutQuotaBytesIsNoRollback(t *testing.T) {
+	buildMap := func(gap cluster.Gap) *cluster.Map {
+		return &cluster.Map{Version: 5, Chains: []cluster.Chain{{Gap: &gap}}}
+	}
+	mirrored := buildMap(cluster.Gap{QuotaBytes: map[string]uint64{"lab": 1}})
+	if err := CheckMap(buildMap(cluster.Gap{}), mirrored, nil); err != nil {
+		t.Errorf("CheckMap without quota_bytes = %v, expected nil", err)
+	}
+	if err := CheckMap(buildMap(cluster.Gap{HasUnknownEpochs: true}), mirrored, nil); !errors.Is(err, ErrMapNotContained) {
+		t.Errorf("CheckMap with another gap = %v, expected %v", err, ErrMapNotContained)
+	}
+}

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -42,7 +41,7 @@ func (t *Tracker) startComparisonIfDue() {
 func (t *Tracker) resolveMapFork() error {
 	known := t.Snapshot().Map
 	committed, err := t.readMap(known.Version)
-	if err != nil || committed.Version != known.Version || bytes.Equal(committed.Encode(), known.Encode()) {
+	if err != nil || committed.Version != known.Version || committed.HasContentOf(known) {
 		return err
 	}
 	return t.commitMergedMap(committed, known)
