@@ -414,8 +414,13 @@ The others:
 | The simulation's `--accept-data-loss` for a damaged map | Sound. That restore used to succeed without the map, and every check of the data follows as before |
 | The script of found-12 | It shows the narrower bug. Its former case is in `TestRunIdentity` |
 | The segment under a partial pack | Stricter in what it checks after the waiver, with 4 seeds instead of 20. **The refusal that remains, for a supplement that exceeds its memory, has no test** |
+| The tests and mutants of v0.5 | They left with its fallbacks. Its heartbeat, seal, relay and change of the map must now be refused under every map, which is stricter, and covers the proposer that ignores marks |
+| The client's mock answers a subscription | As strict: it asks for the same listings that the fallback made |
+| The rolling upgrade | That from v0.6 is unchanged. `TestMapFormatRisesOnlyOnceEveryServerReadsIt` still has the refusal of a new format |
+| `testNewObjects`, the map that ends a conflict, the lists of `TestLaterMapMustHaveTheMirroredRevocations` | As strict, each with a further case |
+| Mutants | Seven no longer applied, and were updated. The 82 within 12 lines of a change up to ada45963 were run, and all were killed |
 
-Two new tests were changed:
+Two tests of `verify` [raced with the new scrubber](bugs/metadata-tests-race-with-scrubber.md). Two new tests were changed:
 
 - `TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject` failed by design if one lookup took 2 s, since the gateway then stores the parts. It now starts such an upload again. That was found by reading.
 - `TestP5ChainWithoutAWritableLogDiskKeepsItsEpoch` let all disks recover at once. No failed write removes a member any more, so it now requires appends while one disk still fails.

@@ -52,7 +52,7 @@ var _ = registerMutants([]mutant{
 
 	{"R5", "A failed mark counts as durable", nameScript("TestR5MemberThatCannotWriteMarksAcknowledgesNothing"), []edit{
 		{"server/replication/writer.go", "if err == nil {\n\t\t\tr.state.FinishMark", "if true {\n\t\t\tr.state.FinishMark"},
-		{"server/epoch/tracker.go", "return t.MarkWrites.Measure(t.Runtime, func() error { return t.Store.WriteMark(projection.ID(), offset) })",
+		{"server/epoch/tracker.go", "return view.MarkWrites.Measure(t.Runtime, func() error { return t.Store.WriteMark(projection.ID(), offset) })",
 			"_ = t.Store.WriteMark(projection.ID(), offset)\n\t\t\treturn nil"},
 	}},
 	{"R5", "A mark file is written after an error", nameScript("TestR5MarkMovesToANewFileAfterAnError"), []edit{
