@@ -9,3 +9,12 @@
 - **Test:** `TestSpareThatCannotHoldTheChainIsSkipped`, `TestSpaceThatARepairNeedsTakesNoAppend`, and three cases of `TestPlansDescribeCopiesOrRefuse`.
 - **Cost:** If no spare fits, the chain stays at 2 copies, and its servers log why. While a member lacks a segment or more, its chain is full two segments earlier.
 - **Failed attempt:** Deducting every missing byte. The deduction has a margin of two segments per disk, so any repair made a server with under 640 MiB per disk full.
+
+## Log bytes are not disk bytes
+
+A model acting as a tester found two bugs in that fix. It took the length of the logs for the space that a copy needs, but packs omit each batch's padding: blobs of 4 KiB took half as much.
+An equal spare was refused, and a reinstalled member made its chain full. Damaged files also counted twice, as used and as missing.
+
+A chain's data now counts as the lesser of its logs' length and the space in use on a member's disks. A repair needs the lesser of its deficit and the space by which a complete peer exceeds this server.
+The heartbeat has that space in an optional field, so beside only peers of v0.6 nothing is deducted. Other files on a member's disks can raise either figure only up to the logs' length.
+`TestRepairNeedsOnlyTheSpaceByWhichACompletePeerExceedsThisServer` and the cases of `TestPlansDescribeCopiesOrRefuse` show it.

@@ -126,9 +126,19 @@ func (m *machine) limitFreeSpace(headroomBytes uint64) {
 	m.script.sleep(3 * time.Second) // The server measures its free space.
 }
 
+// limitAllDisks gives the disks a size, without which they report no used space.
+func (s *script) limitAllDisks() {
+	for _, m := range s.machines {
+		for _, directory := range diskDirectories {
+			m.disks.SetCapacity(directory, 1<<30)
+		}
+	}
+}
+
 func TestSpareThatCannotHoldTheChainIsSkipped(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
+		s.limitAllDisks()
 		small, large := s.addMachine("d"), s.addMachine("e")
 		s.appendBlob(strings.Repeat("x", 2<<20))
 		small.limitFreeSpace(512 << 10)
@@ -143,6 +153,7 @@ func TestSpareThatCannotHoldTheChainIsSkipped(t *testing.T) {
 func TestSpaceThatARepairNeedsTakesNoAppend(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
+		s.limitAllDisks()
 		s.c.configureStore = func(config *storage.Config) { config.SegmentBytes = 64 << 10 }
 		s.runWithoutC(func() { s.appendBlob(strings.Repeat("x", 2<<20)) })
 		s.c.limitFreeSpace(512 << 10)

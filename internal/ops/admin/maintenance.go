@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // minimumCopies is the number of members that a chain needs to accept writes.
@@ -195,7 +196,7 @@ func (s Snapshot) checkReplacement(chain *cluster.Chain, spare cluster.Server) e
 	var dataBytes uint64
 	for _, server := range chain.UsableServers() {
 		if status := s.Statuses[server.Name]; status != nil {
-			dataBytes = max(dataBytes, status.StoredBytes)
+			dataBytes = max(dataBytes, min(status.StoredBytes, protocol.SumUsedBytes(status.Disks)))
 		}
 	}
 	if err := s.Statuses[spare.Name].CheckSpace(dataBytes); err != nil {

@@ -93,7 +93,8 @@ func damageRange(name string, start, end uint64) fault {
 
 func setSizes(chainBytes, spareBytes uint64) fault {
 	return func(s Snapshot) {
-		s.Statuses["b"].StoredBytes = chainBytes
+		// The log's padding makes it longer than the space that it occupies.
+		s.Statuses["b"].StoredBytes, s.Statuses["b"].Disks[0].TotalBytes = 2*chainBytes, chainBytes
 		s.Statuses["s"].Disks[0].AvailableBytes = spareBytes
 	}
 }

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -41,11 +42,28 @@ func (m *Manager) DeductMissingBytes(health storage.Health, chain *cluster.Chain
 	if chain == nil || missingBytes == nil || *missingBytes == 0 {
 		return health
 	}
-	// Unless only the mirror has the bytes, neither a disk that may return nor a small repair makes a chain refuse appends.
-	if chain.Gap == nil && (!health.HasAllDisks || *missingBytes < m.Store.SegmentBytes()) {
+	if chain.Gap != nil {
+		return health.DeductPendingBytes(*missingBytes + *cmp.Or(m.Store.UnarchivedBytes(), new(uint64)))
+	}
+	// The copy needs no more than a complete peer occupies, and damaged files return their space.
+	peerBytes, isKnown := m.findCopyBytes()
+	neededBytes := min(*missingBytes, peerBytes-min(peerBytes, protocol.SumUsedBytes(health.Disks)))
+	// Neither a disk that may return nor a small repair makes a chain refuse appends.
+	if !isKnown || !health.HasAllDisks || neededBytes < m.Store.SegmentBytes() {
 		return health
 	}
-	return health.DeductPendingBytes(*missingBytes + *cmp.Or(m.Store.UnarchivedBytes(), new(uint64)))
+	return health.DeductPendingBytes(neededBytes)
+}
+
+// findCopyBytes returns the least space that a peer without a deficit uses.
+func (m *Manager) findCopyBytes() (usedBytes uint64, isKnown bool) {
+	usedBytes = math.MaxUint64
+	for _, peer := range m.Topology.Snapshot().Peers {
+		if heartbeat := peer.LastHeartbeat(); heartbeat.IsServing && heartbeat.UsedBytes != nil && heartbeat.MissingBytes != nil && *heartbeat.MissingBytes == 0 {
+			usedBytes, isKnown = min(usedBytes, *heartbeat.UsedBytes), true
+		}
+	}
+	return usedBytes, isKnown
 }
 
 // computeUsedPercent counts only the chain's own data as used, so other files on a disk lower its capacity.

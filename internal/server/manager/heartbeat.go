@@ -76,6 +76,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	heartbeat.IsLogUnwritable = probes.FailedAt.After(probes.SucceededAt) && !protocol.HasWorkingLogDisk(health.Disks)
 	heartbeat.IsFetching = m.IsFetching != nil && m.IsFetching()
 	heartbeat.AcceptIdleTime = m.monitor.MeasureSince(m.LastAcceptTime())
+	heartbeat.UsedBytes = new(protocol.SumUsedBytes(health.Disks))
 	health = m.DeductMissingBytes(health, snapshot.Chain, heartbeat.MissingBytes)
 	heartbeat.AvailableBytes = sumAvailableBytes(health.Disks)
 	heartbeat.IngestLimit = health.IngestLimit

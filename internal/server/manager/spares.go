@@ -48,5 +48,7 @@ func (m *Manager) checkSpare(current *cluster.Map, spare cluster.Server) error {
 	if status.Name != spare.Name || status.ClusterID != m.ClusterID {
 		return fmt.Errorf("server %q of cluster %q answers at its address %s", status.Name, status.ClusterID, spare.Address)
 	}
-	return cmp.Or(status.CheckUnused(current), status.CheckSpace(m.Repairer.FindDeficit(m.Epochs.View()).VisibleBytes))
+	peerBytes, _ := m.findCopyBytes()
+	dataBytes := min(m.Repairer.FindDeficit(m.Epochs.View()).VisibleBytes, protocol.SumUsedBytes(m.Store.Health().Disks), peerBytes)
+	return cmp.Or(status.CheckUnused(current), status.CheckSpace(dataBytes))
 }

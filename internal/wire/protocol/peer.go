@@ -82,6 +82,8 @@ type Heartbeat struct {
 	HasForwardSpace bool `json:"has_forward_space,omitempty"`
 	// AvailableBytes is the free space of the disks that keep blobs.
 	AvailableBytes *uint64 `json:"available_bytes,omitempty"`
+	// UsedBytes is SumUsedBytes of the server's disks. v0.6 omits it.
+	UsedBytes *uint64 `json:"used_bytes,omitempty"`
 	// IsSpaceLow is true if the chain should hand its slots over before it is full.
 	IsSpaceLow bool `json:"is_space_low,omitempty"`
 	// MapFormat is the newest format of the map that the server understands.

@@ -26,6 +26,17 @@ func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
 	return nil
 }
 
+// SumUsedBytes returns the space in use on the filesystems of the working disks. It bounds what a server's copy
+// occupies. So does the length of its logs, which includes padding that packs omit.
+func SumUsedBytes(disks []DiskStatus) (usedBytes uint64) {
+	for _, disk := range disks {
+		if disk.State == DiskHealthy || disk.State == DiskFull {
+			usedBytes += disk.TotalBytes - min(disk.TotalBytes, disk.AvailableBytes)
+		}
+	}
+	return usedBytes
+}
+
 // CheckSpace fails if the unused server that sent s cannot hold a chain's dataBytes.
 func (s *ServerStatus) CheckSpace(dataBytes uint64) error {
 	var availableBytes uint64
