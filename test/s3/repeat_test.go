@@ -4,6 +4,8 @@ package s3_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -34,7 +36,7 @@ func (c caller) uploadParts(t *testing.T, target string, content []byte, partByt
 	t.Helper()
 	elements := ""
 	for index, part := range slices.Collect(slices.Chunk(content, partBytes)) {
-		elements += c.withServer(index%6).putPart(t, target, index+1, part)
+		elements += c.withServer(index%6).putPart(t, target, 10*index+1, part)
 	}
 	return c.withServer(5).completeUpload(t, target, elements)
 }
@@ -50,7 +52,7 @@ func waitForUsage(t *testing.T, c caller) int {
 	return int(usage.Prefixes[slices.IndexFunc(usage.Prefixes, func(entry client.UsageEntry) bool { return entry.Name == "lab" })].Bytes)
 }
 
-func TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject(t *testing.T) {
+func TestRepeatedUploadIsStoredOnlyToRestoreItsObject(t *testing.T) {
 	t.Parallel()
 	const partBytes = 300_000
 	c := startCluster(t, false)
@@ -69,8 +71,15 @@ func TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject(t *testing.T) {
 	}
 	expectAddedBytes(0)
 
+	// The loss follows the start of this upload, so only the next one can restore the object.
+	target := c.createRepeatedUpload(t)
 	testutil.InvertStoredBytes(t, []string{c.cluster.Directory()}, content[400_000:400_032], 4096)
-	c.uploadParts(t, c.createRepeatedUpload(t), content, partBytes).expect(t, "200")
-	expectAddedBytes(partBytes)
+	if actual := c.completeUpload(t, target, c.putPart(t, target, 1, content)); !bytes.Contains(actual.body, []byte("start its upload again")) {
+		t.Errorf("completion = %s, expected a loss and its remedy", actual.body)
+	}
+	_, err := c.cluster.Client.StatObject(t.Context(), fmt.Sprintf("%suploads/losses/%x", client.SystemDirectory, sha256.Sum256([]byte(repeatedName))))
+	testutil.RequireNoError(t, err)
+	c.uploadParts(t, c.createUpload(t, repeatedName), content, partBytes).expect(t, "200")
+	expectAddedBytes(len(content))
 	c.expectContent(t, repeatedName, content)
 }

@@ -75,8 +75,8 @@ func (h *handler) completeUpload(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if existing.Name == "" && c.hasUnstoredPart() {
-		return protocol.Errorf(invalidPart, "upload %s has only compared its parts with an object that has since been lost; upload them again", upload.id)
+	if existing.Name == "" && c.isRepeat() {
+		return protocol.Errorf(invalidPart, "upload %s has only compared its parts with an object that has since been lost; start a new upload", upload.id)
 	}
 	return x.sendSlowResult(func() (any, error) {
 		object, err := h.createFromParts(x, c, existing)
@@ -187,7 +187,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	if err := h.checkPartsChecksum(x, c, existing); err != nil {
 		return client.Object{}, err
 	}
-	digest, err := h.hashParts(x, c, existing)
+	digest, err := h.hashParts(x, c)
 	if err != nil {
 		return client.Object{}, err
 	}
@@ -199,6 +199,10 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	}
 	if err := h.endUpload(x.Context, c.upload, endRecord, endCompleted); err != nil {
 		return client.Object{}, err
+	}
+	if c.isRepeat() {
+		// hashParts has read all of the object. The conditions held for it at the start of this request.
+		return existing, h.endUpload(x.Context, c.upload, outcomeRecord, endCompleted)
 	}
 	options := []client.PutOption{client.WithAttributes(func() client.Attributes {
 		return c.upload.newObjectAttributes(c.tag, c.checksum, findPartSize(c.parts))
@@ -214,10 +218,6 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	var object client.Object
 	err = x.relayContent(c.size,
 		func(destination io.Writer, windowBytes int) error {
-			if c.hasUnstoredPart() {
-				_, err := h.writeRepeatedParts(x, c, destination, windowBytes) // hashParts has compared them.
-				return err
-			}
 			return h.PartReader.WriteParts(x.Context, destination, x.Name, c.parts, client.BufferBytes(windowBytes))
 		},
 		func(source io.Reader, windowBytes int) (err error) {
@@ -235,21 +235,16 @@ func (h *handler) checkPartsChecksum(x *exchange, c *completion, existing client
 	if existing.Name == "" {
 		return nil
 	}
-	var actual client.Checksum
+	actual, err := h.PartReader.ComputePartsChecksum(x.Context, x.Name, c.parts)
 	for _, part := range c.records {
-		sum, err := h.PartReader.ComputePartsChecksum(x.Context, x.Name, []client.Part{part.location})
-		if err != nil {
-			return frontend.ClassifyReadError(err)
-		}
 		if part.unstored != nil {
-			sum = part.unstored.Checksum
+			actual = actual.Combine(part.unstored.Checksum, uint64(part.size()))
 		}
-		actual = actual.Combine(sum, uint64(part.size()))
 	}
-	if actual != existing.Checksum {
+	if err == nil && actual != existing.Checksum {
 		return x.newOtherBytesError(existing)
 	}
-	return nil
+	return frontend.ClassifyReadError(err)
 }
 
 // findPartSize returns the size that all parts have, except for a smaller last one, or else zero.
@@ -264,17 +259,17 @@ func findPartSize(parts []client.Part) int64 {
 }
 
 // hashParts returns the digest of all of c's parts, and completes and verifies c.checksum.
-func (h *handler) hashParts(x *exchange, c *completion, existing client.Object) (_ *partsDigest, err error) {
+func (h *handler) hashParts(x *exchange, c *completion) (_ *partsDigest, err error) {
 	algorithm := c.checksum.Algorithm
 	if c.checksum.Value != "" {
 		algorithm = ""
 	}
 	digest := h.prehasher.takeDigest(c.upload, c.parts)
-	if digest == nil || digest.algorithm != algorithm || c.hasUnstoredPart() {
+	if digest == nil || digest.algorithm != algorithm {
 		digest = newPartsDigest(algorithm)
 	}
-	if c.hasUnstoredPart() {
-		err = h.hashRepeatedParts(x, c, existing, digest)
+	if c.isRepeat() {
+		err = h.hashRepeatedParts(x, c, digest)
 	} else {
 		err = digest.addParts(x.Context, h.Config, x.Memory.Caller, x.Name, c.parts[len(digest.parts):])
 	}

@@ -30,10 +30,11 @@ import (
 //	ID/times/NUMBER.INDEX         attemptRecord, as JSON. Its TIME exceeds those with a lower INDEX whatever the clocks say
 //	ID/end                        endAborted or endCompleted; being write-once, it decides their race
 //	ID/outcome                    the same, after an endCompleted whose key another write has taken
+//	losses/DIGEST                 exists if a repeated upload has failed on a lost blob of the object whose name has this SHA-256
 const (
 	uploadDirectory     = client.SystemDirectory + "uploads/"
 	uploadFormatVersion = 1
-	// repeatFormatVersion is that of an upload whose key was taken at its start. Only it can have an unstoredPart.
+	// repeatFormatVersion is that of an upload whose key was taken at its start. Each of its parts is an unstoredPart.
 	repeatFormatVersion = 2
 	endAborted          = "aborted"
 	endCompleted        = "completed"
@@ -232,13 +233,11 @@ func (h *handler) endUpload(ctx context.Context, upload *multipartUpload, suffix
 func (h *handler) storePart(x *exchange, upload *multipartUpload, number int, source *content, windowBytes int) error {
 	var part client.Part
 	var unstored *unstoredPart
-	needsBytes, err := h.needsPartBytes(x, upload, number, source.size, windowBytes)
-	switch {
-	case err != nil:
-	case needsBytes:
-		part, err = h.SelectClient(source.boundSize()).PutPart(x.Context, upload.Name, source, client.BufferBytes(windowBytes))
-	default:
+	var err error
+	if upload.Version == repeatFormatVersion {
 		unstored, err = digestPart(source)
+	} else {
+		part, err = h.SelectClient(source.boundSize()).PutPart(x.Context, upload.Name, source, client.BufferBytes(windowBytes))
 	}
 	if err != nil {
 		return err
@@ -256,7 +255,7 @@ func (h *handler) storePart(x *exchange, upload *multipartUpload, number int, so
 	if err := h.writeRecord(x.Context, name, partRecord{location, source.checksum, unstored}, client.WithAttributes(describe)); err != nil {
 		return err
 	}
-	if needsBytes {
+	if unstored == nil {
 		h.prehasher.addPart(x, upload, number, part)
 	}
 	return nil
