@@ -200,11 +200,21 @@ func (s *session) uploadPack(c *chain, log *logState, r rangeset.Range) (isSourc
 	return false, nil
 }
 
-// deleteCoveredChunks deletes the chunks of log that lie within intact packs which this process has read back.
+// deleteCoveredChunks deletes the chunks of log that lie within intact packs. It does so after each pack that it
+// has to read, because an audit forgets those reads.
 func (s *session) deleteCoveredChunks(c *chain, log *logState) error {
-	if err := s.readCoveringPacks(c, log); err != nil {
-		return err
+	for {
+		if err := s.deleteChunksOfReadPacks(log); err != nil {
+			return err
+		}
+		if isRead, err := s.readCoveringPack(c, log); !isRead {
+			return err
+		}
 	}
+}
+
+// deleteChunksOfReadPacks deletes the chunks of log that lie within packs which this process has read back.
+func (s *session) deleteChunksOfReadPacks(log *logState) error {
 	var covered []layout.Key
 	s.withMutex(func() {
 		for _, key := range log.chunks {
@@ -232,33 +242,32 @@ func (s *session) deleteCoveredChunks(c *chain, log *logState) error {
 	return err
 }
 
-// readCoveringPacks reads back the packs of other processes, as far as that lets a chunk be deleted.
-func (s *session) readCoveringPacks(c *chain, log *logState) error {
-	for ctx := s.tasks.Context(); ; {
-		var entry repository.Entry
-		s.withMutex(func() {
-			index := slices.IndexFunc(log.unreadPacks, func(entry repository.Entry) bool {
-				return !log.readBack.Contains(s.repository.LimitRange(entry.Key)) && slices.ContainsFunc(log.chunks, func(key layout.Key) bool {
-					return key.Range.Overlaps(entry.Range) && log.packed.Contains(key.Range)
-				})
+// readCoveringPack reads back one pack of another process, if that helps to delete a chunk.
+func (s *session) readCoveringPack(c *chain, log *logState) (isRead bool, err error) {
+	var entry repository.Entry
+	s.withMutex(func() {
+		index := slices.IndexFunc(log.unreadPacks, func(entry repository.Entry) bool {
+			return !log.readBack.Contains(s.repository.LimitRange(entry.Key)) && slices.ContainsFunc(log.chunks, func(key layout.Key) bool {
+				return key.Range.Overlaps(entry.Range) && log.packed.Contains(key.Range)
 			})
-			if index >= 0 {
-				entry = log.unreadPacks[index]
-			}
 		})
-		if entry.Kind == "" {
-			return nil
+		if index >= 0 {
+			entry = log.unreadPacks[index]
 		}
-		err := s.verifyPack(ctx, storedPack{entry, layout.KindVerified})
-		if repository.IsObjectFailure(err) {
-			if err := s.rejectPack(ctx, c, entry.Key, err); err != nil {
-				return err
-			}
-			return s.loadChain(ctx, c)
+	})
+	if entry.Kind == "" {
+		return false, nil
+	}
+	ctx := s.tasks.Context()
+	err = s.verifyPack(ctx, storedPack{entry, layout.KindVerified})
+	if repository.IsObjectFailure(err) {
+		if err := s.rejectPack(ctx, c, entry.Key, err); err != nil {
+			return false, err
 		}
-		if err != nil {
-			return err
-		}
+		return false, s.loadChain(ctx, c)
+	}
+	if err == nil {
 		s.withMutex(func() { log.readBack = log.readBack.Add(s.repository.LimitRange(entry.Key)) })
 	}
+	return err == nil, err
 }

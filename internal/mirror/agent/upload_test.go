@@ -209,6 +209,35 @@ func TestChunkNeedsACoveringPackThatThisProcessHasRead(t *testing.T) {
 	}
 }
 
+// The damage of the second pack causes a listing, which forgets the read of the first, as an audit does.
+func TestChunkIsDeletedBeforeTheNextPackIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := openFixture(t, cluster.Mirror{Generation: 1}), t.Context()
+		key := layout.Key{Log: f.projections[0].ID()}
+		for index := range uint64(2) {
+			key.Kind, key.Range = layout.KindChunk, rangeset.Range{Start: index * batchBytes, End: (index + 1) * batchBytes}
+			testutil.RequireNoError(t, f.repository.Write(ctx, key, nil))
+			key.Kind = layout.KindPack
+			record, err := f.repository.WritePack(ctx, key, strings.NewReader("pack"), 4)
+			testutil.RequireNoError(t, err)
+			if index == 1 {
+				record.SHA256 = "another"
+			}
+			testutil.RequireNoError(t, f.repository.WriteJSON(ctx, key.LocateRecord(layout.KindVerified, record.EncryptedBytes), record))
+		}
+		testutil.RequireNoError(t, f.loadChain(ctx, f.chains[0]))
+		var log *logState
+		f.withMutex(func() {
+			log = f.chains[0].findLog(key.Log)
+			slices.SortFunc(log.unreadPacks, func(a, b repository.Entry) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+		})
+		testutil.RequireNoError(t, f.deleteCoveredChunks(f.chains[0], log))
+		if chunks, err := f.repository.ListAll(ctx, layout.KindChunk.Prefix()); len(chunks) != 1 || chunks[0].Range != key.Range {
+			t.Errorf("chunks = %v, %v; expected only that of the damaged pack", chunks, err)
+		}
+	})
+}
+
 func isDamageRecord(upload string) bool { return strings.HasPrefix(upload, string(layout.KindDamaged)) }
 
 func TestPackCountsOnlyWithItsRecord(t *testing.T) { synctest.Test(t, testPackRecord) }
