@@ -64,7 +64,7 @@ var openBugs = []bug{
 	{id: "public-4", script: "plain_use_succeeds_falsely", argument: "takeover", isDeterministic: true},
 	{id: "interface-2", script: "plain_use_succeeds_falsely", argument: "presigned", isDeterministic: true},
 	{id: "reply-3", script: "plain_use_succeeds_falsely", argument: "bucket", isSlow: true, needs: "s3fs"},
-	{id: "interface-3", unreproduced: "no script is written yet"},
+	{id: "interface-3", script: "interface_mount_names_partial_output", isSlow: true, needs: "s3fs fuse"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
 	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
 	{id: "slow-tail-1", unreproduced: "the case slow-tail of benchmarks/streams.sh shows it"},

@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -51,8 +50,6 @@ var requirementProbes = map[string]string{
 	"s3fs":       "python3 -c 'import s3fs'",
 	"modules":    `go -C "$CHAINSTORE_SOURCE" mod download`,
 	"vdso":       `test "$(uname -m)" = x86_64`,
-	"b6cd9d4":    `git -C "$CHAINSTORE_SOURCE" cat-file -e b6cd9d4^{commit}`,
-	"2f5e6884":   `git -C "$CHAINSTORE_SOURCE" cat-file -e 2f5e6884^{commit}`,
 }
 
 func TestMain(m *testing.M) {
@@ -122,15 +119,6 @@ func (s sandbox) expectBug(t *testing.T, bug bug) {
 	}
 }
 
-// buildRelease builds commit of the repository at root into the file binary.
-func buildRelease(root, commit, binary string) error {
-	const script = `mkdir "$3.source" && git -C "$1" archive "$2" | tar -x -C "$3.source" && go -C "$3.source" build -o "$3" ./cmd/chainstore`
-	if output, err := exec.Command("sh", "-c", script, "sh", root, commit, binary).CombinedOutput(); err != nil {
-		return fmt.Errorf("build commit %s: %w\n%s", commit, err, output)
-	}
-	return nil
-}
-
 func TestOpenBugsStillShow(t *testing.T) { runScripts(t, openBugs, sandbox.expectBug) }
 
 func TestFixedBugsDoNotShow(t *testing.T) {
@@ -155,12 +143,6 @@ func runScripts(t *testing.T, bugs []bug, check func(sandbox, *testing.T, bug)) 
 		"PYTHONPATH=" + filepath.Join(root, "test/knownbugs/lib"),
 		"AWS_EC2_METADATA_DISABLED=true",
 	}}
-	releaseBuilders := map[string]func() error{}
-	for _, commit := range []string{"b6cd9d4", "2f5e6884"} {
-		binary := filepath.Join(t.TempDir(), "chainstore")
-		releaseBuilders[commit] = sync.OnceValue(func() error { return buildRelease(root, commit, binary) })
-		sandbox.environment = append(sandbox.environment, "CHAINSTORE_"+strings.ToUpper(commit)+"="+binary)
-	}
 	for _, bug := range bugs {
 		t.Run(bug.id, func(t *testing.T) {
 			if bug.script == "" {
@@ -177,9 +159,6 @@ func runScripts(t *testing.T, bugs []bug, check func(sandbox, *testing.T, bug)) 
 				}
 				if output, err := sandbox.run(t.Context(), probe); err != nil {
 					t.Skipf("requirement %q is unavailable (the scripts need root and .ci/install-tools): %v\n%s", requirement, err, output)
-				}
-				if build, isRelease := releaseBuilders[requirement]; isRelease {
-					testutil.RequireNoError(t, build())
 				}
 			}
 			check(sandbox, t, bug)

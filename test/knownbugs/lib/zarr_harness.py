@@ -52,6 +52,13 @@ def export_credentials(cluster, role):
     return f"{cluster.root}/{role}.credentials"
 
 
+def read_credentials(path):
+    """Return the environment variables for a result of export_credentials."""
+    with open(path) as file:
+        pairs = (line.replace(" ", "").strip().split("=", 1) for line in file if line.startswith(("aws_access", "aws_secret")))
+        return {name.upper(): value for name, value in pairs}
+
+
 def enable_mirror(cluster):
     os.mkdir(cluster.root + "/store")
     for name in "mirror.key", "escrow.key":

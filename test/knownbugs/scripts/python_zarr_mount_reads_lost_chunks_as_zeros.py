@@ -7,16 +7,14 @@ Exits with 1 while the bug exists, 0 without it, and 2 if the setup failed.
 import os, subprocess
 
 import harness, zarr
-from zarr_harness import S3_URL, URL, export_credentials, is_read_wrong, lose_recent_objects, run_main, update_mirror
+from zarr_harness import S3_URL, URL, export_credentials, is_read_wrong, lose_recent_objects, read_credentials, run_main, update_mirror
 
 
 def check_mount(cluster, label, role, command):
     mount_point = f"{cluster.root}/{label}-{role}"
     os.mkdir(mount_point)
-    with open(f"{cluster.root}/{role}.credentials") as file:
-        credentials = dict(line.replace(" ", "").strip().split("=", 1) for line in file if "=" in line)
     environment = dict(os.environ, CURL_CA_BUNDLE=os.environ["AWS_CA_BUNDLE"], SSL_CERT_FILE=os.environ["AWS_CA_BUNDLE"],
-                       AWS_ACCESS_KEY_ID=credentials["aws_access_key_id"], AWS_SECRET_ACCESS_KEY=credentials["aws_secret_access_key"],
+                       **read_credentials(f"{cluster.root}/{role}.credentials"),
                        RCLONE_CONFIG_STORE_TYPE="s3", RCLONE_CONFIG_STORE_PROVIDER="Other", RCLONE_CONFIG_STORE_ENV_AUTH="true", RCLONE_CONFIG_STORE_ENDPOINT=S3_URL)
     process = subprocess.Popen([*command, mount_point], env=environment)
     try:
