@@ -48,8 +48,9 @@ type serverConn struct {
 	announcedInterval time.Duration
 	observeWait       admission.WaitObserver
 	// isDetached ends the reader, whose buffer may still hold frames of the closed connection.
-	isDetached  bool
-	socketClass socketClass
+	isDetached     bool
+	socketClass    socketClass
+	retransmission retransmissionState
 	// admittedReadCount is the rest of the connection's last turn at the admission.ReadPacer.
 	admittedReadCount int
 	// admittedWriteCount is the rest of its last turn with writes, which began at writeTurnTime.
@@ -223,7 +224,7 @@ func (c *serverConn) admitRead(request *Request) (isAdmitted bool) {
 // admitWrite is admitRead for a small write. The backlogs of thousands of connections would otherwise
 // fill the run queue, in which each step of a batch then waits for seconds. See journal/keyed-backlog.md.
 func (c *serverConn) admitWrite(request *Request) (isAdmitted bool) {
-	if request.Type != protocol.TypeWrite || request.BodyBytes > admission.SmallBytes {
+	if !request.isSmallWrite() {
 		return true
 	}
 	if c.admittedWriteCount == 0 || request.arrivalTime.Sub(c.writeTurnTime).Abs() > maxWriteTurnDuration {
@@ -242,6 +243,7 @@ func (c *serverConn) admitWrite(request *Request) (isAdmitted bool) {
 // startRequest screens a request. The caller adds it to outstanding before it replies.
 func (c *serverConn) startRequest(header Header) (request *Request, isUrgent bool, refusal error) {
 	c.busyStart = time.Time{}
+	c.updateRetransmissionLimit(header)
 	isUrgent, refusal = c.screenRequest(header)
 	c.updateDeadline()
 	request = &Request{Header: header, conn: c, arrivalTime: c.runtime.Now(), clientID: c.identifyClient(header)}
