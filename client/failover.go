@@ -164,11 +164,12 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 		c.call.Cancel()
 		timer, start := f.router.getTimer(roleHead), laterTime(suspected.since, c.call.sendTime)
 		delay := timer.SelectHedgeDelay(start.Sub(c.call.sendTime))
-		transferTime := c.progress.transferTime
+		resendTime := estimateResendTime(c.sizeBytes, c.progress.transferTime)
 		if suspected.isSlow {
-			transferTime = 0 // It shows the rate of that head, not of the client's link.
+			// The transfer shows the rate of that chain, not of the client's link, and the wait so far counts.
+			resendTime = max(estimateResendTime(c.sizeBytes, 0)-start.Sub(c.call.sendTime), 0)
 		}
-		hedgeTime := start.Add(f.scaleHedgeDelay(delay + estimateResendTime(c.sizeBytes, transferTime)))
+		hedgeTime := start.Add(f.scaleHedgeDelay(delay + resendTime))
 		if !suspected.isSilent && now.Before(hedgeTime) {
 			return hedgeTime
 		}

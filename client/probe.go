@@ -27,7 +27,7 @@ const minBusyDelay = 150 * time.Millisecond
 
 // A head that is short of processors may keep committing, and never be silent for long. A client with a stream takes it for
 // slow during slowLifetime after an answer that followed minSlowSilence, or that took minSlowAnswerDelay and reports late timers.
-// See journal/follower-lag.md.
+// So it does after one with an overdue queue, since a chain with a slow later member also keeps committing. See journal/follower-lag.md.
 const (
 	minSlowAnswerDelay = 100 * time.Millisecond
 	minSlowSilence     = 200 * time.Millisecond
@@ -95,8 +95,8 @@ func (s suspicion) isZero() bool { return s.since.IsZero() }
 func (s *probeState) isSlow(now time.Time) bool { return now.Sub(s.slowTime).Abs() < slowLifetime }
 
 // recordSlowness follows an answer before which the connection was quiet for quietTime.
-func (s *probeState) recordSlowness(quietTime time.Duration, now time.Time) {
-	if quietTime < minSlowSilence && (!s.load.IsStarved || now.Sub(s.sendTime) < minSlowAnswerDelay) {
+func (s *probeState) recordSlowness(timer *placement.ProbeTimer, quietTime time.Duration, now time.Time) {
+	if quietTime < minSlowSilence && !timer.IsOverdue(s.load.QueueDelay) && (!s.load.IsStarved || now.Sub(s.sendTime) < minSlowAnswerDelay) {
 		return
 	}
 	if !s.isSlow(now) {
@@ -230,7 +230,7 @@ func (r *router) collectProbe(chain *chainView, serverRole role) {
 		r.timers[serverRole].ObserveSilence(now.Sub(quietStart))
 	}
 	if r.timers[serverRole].HasStream && state.load != nil {
-		state.recordSlowness(now.Sub(quietStart), now)
+		state.recordSlowness(&r.timers[serverRole], now.Sub(quietStart), now)
 	}
 	// A chain that lacks members is not restarting, so its handshake delays no epoch.
 	isReadOnly := err == nil && chain.projection.Load() != nil && !hasWritableEpoch(chain)
@@ -282,7 +282,7 @@ func (r *router) assessProbes(state *probeState, serverRole role, allowance time
 	if now.Sub(state.answerTime) < 2*r.maxProbeDelay {
 		found.since = state.stallTime
 	}
-	if found.isZero() && state.isSlow(now) {
+	if state.isSlow(now) {
 		found = suspicion{since: state.slowStart, isSlow: true}
 	}
 	return found, recheckTime

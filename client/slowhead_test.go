@@ -66,3 +66,36 @@ func TestStreamStaysWhileEveryHeadIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamStaysAwayFromAChainWhoseQueueIsOverdue(t *testing.T) {
+	const commitDelay, maxLatency = 560 * time.Millisecond, 450 * time.Millisecond
+	frame := generateBytes(8 << 20)
+	runMockWithLoad(t, 2, func(m *mockCluster, c *Client) {
+		stream, home := m.openWarmStream(c)
+		for _, chain := range m.chains {
+			chain.isForgetful = true
+		}
+		// The head answers at once, and its tail is slow.
+		m.chains[home].intercept = interceptWrites(func() error {
+			m.scheduler.After(commitDelay/2, func() { m.chains[home].load = &protocol.Load{QueueDelay: commitDelay / 2} })
+			m.scheduler.Sleep(commitDelay)
+			m.chains[home].load = &protocol.Load{}
+			return nil
+		})
+		var writeCount int
+		for index := range 3 {
+			start := m.scheduler.Now()
+			m.requireSuccess(errors.Join(stream.WriteFrame(frame), stream.Flush()))
+			if actual := m.scheduler.Now() - start; actual > maxLatency {
+				t.Errorf("a frame took %v, expected at most %v", actual, maxLatency)
+			}
+			if index == 0 {
+				writeCount = len(m.chains[home].writes)
+			}
+			m.scheduler.Sleep(commitDelay / 2)
+		}
+		if actual := len(m.chains[home].writes) - writeCount; actual > 0 {
+			t.Errorf("%d parts of later frames tried the slow chain, expected none", actual)
+		}
+	})
+}
