@@ -19,7 +19,7 @@ so nothing is limited. Otherwise the server completes one round's reads per roun
 A read holds nothing, so distant peers and slow disks do not matter. A timer cannot measure a round, since its task passes the run queue, and tasks that only yield keep the runtime from polling.
 
 The excess stays in the sockets, whose readers send notices. Tokens take turns. A turn covers up to 8 reads that arrived together, so that their responses share a system call.
-Reads, index reads, listings, counts of copies and usage pass the pacer, as do the gateways' GET and HEAD. Writes and peers never do.
+Reads, index reads, listings, counts of copies and usage pass the pacer, as do the gateways' GET and HEAD. Peers never do, and small writes [have a pacer of their own](keyed-backlog.md).
 
 Single runs on a 32-core VM, before the changes to the client:
 

@@ -42,7 +42,6 @@ var openBugs = []bug{
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
-	{id: "backlog-1", unreproduced: "`taskset -c 0-3 chainstore scenario duplicates backlog` shows it"},
 	{id: "seed-7", script: "simulation_hard_disk_backlog", isDeterministic: true},
 
 	// Clients and tools
@@ -67,7 +66,6 @@ var openBugs = []bug{
 	{id: "interface-3", script: "interface_mount_names_partial_output", isSlow: true, needs: "s3fs fuse"},
 	{id: "frames-2", script: "fixstreams_restore_strands_intact_frames_of_spool", isSlow: true},
 	{id: "peak-1", unreproduced: "it was seen only on separate machines"},
-	{id: "slow-tail-1", unreproduced: "the case slow-tail of benchmarks/streams.sh shows it"},
 }
 
 // fixedBugs keep their scripts, which must exit with 0, because no faster test shows their effect.
