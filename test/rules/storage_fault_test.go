@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -112,5 +113,21 @@ func TestP5MemberWithAHungReadOnItsOnlyLogDiskIsRemoved(t *testing.T) {
 
 		unblock()
 		s.waitForMembers(s.machines...)
+	})
+}
+
+func TestDrainedServerReplacesAMemberWithAStorageFaultOnce(t *testing.T) {
+	t.Parallel()
+	runPerMemberWithTwoSeeds(t, func(s *script, member *machine) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		drained := s.listOthers(member)[1]
+		s.changeMap(func(next *cluster.Map) { next.FindServer(drained.name).State = cluster.ServerDrained })
+		s.waitForMembers(s.listOthers(drained)...)
+
+		member.leaveLogSpace(4096)
+		s.expectRecoveryWithReasons([]string{drained.name + " finished repair"}, s.listOthers(member)...)
+
+		member.freeLogSpace()
+		s.waitForMembers(s.listOthers(drained)...)
 	})
 }

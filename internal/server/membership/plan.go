@@ -163,6 +163,12 @@ func (m *Monitor) selectMembers(chain *cluster.Chain, usable []string) (members 
 		return group, isDeferring
 	}
 	isDeferring = isDeferring || !slices.Contains(preferred, m.name) && m.hasLinkedPair(preferred)
+	// A drained server precedes a slow one, which would be removed again once both were members.
+	fast := filter(usable, func(name string) bool { return !m.isSlow(name) })
+	if group := m.findLinkedGroup(fast, m.name); len(group) >= 2 {
+		return group, isDeferring
+	}
+	isDeferring = isDeferring || !slices.Contains(fast, m.name) && m.hasLinkedPair(fast)
 	return m.findLinkedGroup(usable, m.name), isDeferring
 }
 
