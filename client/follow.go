@@ -54,6 +54,7 @@ func (r *prefixReader) followChains(ctx context.Context) error {
 	r.scanner.isolatesChains = true
 	r.output.isLive = true
 	f.subscription = r.client.newSubscription(ctx, protocol.WatchRequest{Name: r.scanner.prefix + "/"}, &r.settings.outages, r.signal)
+	f.subscription.onUnknownCursor = f.requestScan
 	defer f.close()
 	for {
 		r.hasEvent.Store(false)

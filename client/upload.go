@@ -52,12 +52,6 @@ func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, option
 	}
 	defer u.close()
 	if u.isExhausted {
-		switch isExcess, err := u.checkExcessContent(ctx); {
-		case err != nil:
-			return Object{}, err
-		case isExcess:
-			return u.commitBlobs(ctx)
-		}
 		// A full chain accepts only small manifests, but other chains may take the content.
 		object, err := u.commit(ctx, &manifest.Manifest{Inline: u.pending.Bytes})
 		if !errors.Is(err, ErrNoSpace) || u.summary.Size == 0 {
@@ -72,11 +66,6 @@ func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, option
 	case !errors.Is(err, ErrNotFound):
 		return Object{}, err
 	}
-	return u.commitBlobs(ctx)
-}
-
-// commitBlobs creates the object from blobs.
-func (u *upload) commitBlobs(ctx context.Context) (Object, error) {
 	root, err := u.storeBlobs(ctx)
 	if err != nil {
 		return Object{}, err
@@ -109,8 +98,6 @@ type upload struct {
 	pending *buffer.Buffer
 	// hasher covers the bytes before pending, and pending too once that is final.
 	hasher *contentHasher
-	// firstPlacementIndex is added to each blob's index in formatPlacementName.
-	firstPlacementIndex int
 	// blobChains are the chains of the blobs that were stored or checked so far.
 	blobChains []uint32
 }
@@ -272,7 +259,7 @@ func (u *upload) appendContent(ctx context.Context, add func(manifest.BlobPointe
 // formatPlacementName ranks the chains anew for each blobIndex, so that a slow source spreads its
 // object too and later reads use every chain.
 func (u *upload) formatPlacementName(blobIndex int) string {
-	return u.name + "/" + strconv.Itoa(u.firstPlacementIndex+blobIndex)
+	return u.name + "/" + strconv.Itoa(blobIndex)
 }
 
 func (u *upload) newBlobRecord() record.Record {

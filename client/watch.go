@@ -45,8 +45,10 @@ type subscription struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// query has neither an epoch nor a cursor.
-	query   protocol.WatchRequest
-	outages *outageReporter
+	query protocol.WatchRequest
+	// onUnknownCursor, unless nil, replaces the refusal of a cursor in an epoch that a rebuild or a restore has abandoned.
+	onUnknownCursor func()
+	outages         *outageReporter
 	// signal is the owner's. It is notified of a failure, and of a map that may have another chain.
 	signal  platform.Signal
 	failure atomic.Pointer[error]
@@ -299,7 +301,9 @@ func (w *chainWatch) collectResponse(rank int) error {
 func (w *chainWatch) recordFailure(m *memberWatch, failure *Error) error {
 	c := w.client
 	c.topology.observeProjection(failure.Projection)
-	if !isRetryable(failure.Code) {
+	if failure.Code == ErrInvalidArgument && w.onUnknownCursor != nil {
+		w.onUnknownCursor()
+	} else if !isRetryable(failure.Code) {
 		return failure
 	}
 	m.backoff = min(max(2*m.backoff, minBackoff), maxBackoff)

@@ -70,6 +70,27 @@ func TestSubscriptionThatStartsInAnOutageWarns(t *testing.T) {
 	})
 }
 
+func TestFollowerScansWhileItsCursorIsRefused(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.chains[0].intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeWatch {
+				return protocol.Errorf(ErrInvalidArgument, "the position names an epoch that is not in the history")
+			}
+			return nil
+		}
+		m.process.Go(func() {
+			m.scheduler.Sleep(5 * time.Second)
+			m.appendText(c, "camera", "later")
+		})
+		for blob, err := range c.Cat(t.Context(), "camera", Follow()) {
+			if err != nil || string(blob.Data) != "later" {
+				t.Errorf("blob = %q, %v; expected the later one", blob.Data, err)
+			}
+			break
+		}
+	})
+}
+
 func TestFollowerThatStartsInAnOutageWaits(t *testing.T) {
 	for failedChain := range 2 {
 		runMock(t, 2, func(m *mockCluster, c *Client) {

@@ -17,3 +17,8 @@ An object of up to 64 KiB was always inside its manifest, which only the owner o
 - **Cost:** A moved object takes a lookup and two commits instead of one commit, and a read of it needs two chains. Its latency was not measured. Restoring a block of it that every server has lost needs the token for a larger object.
   A balanced cluster moves nothing. Content of up to 4 KiB stays with its name, like every manifest.
 - **Failed attempt:** The blob followed the weights instead of the balancer's choice. The chains stored 0.4, 5.4 and 1.6 MB, because the owners' own objects come on top.
+
+## Undone
+
+**The bug is open again.** The fix above is 8dd5fea2. A tester, a model, showed that a repeated `put` no longer restored a moved object whose manifest was damaged on every server, even with the admin token: a manifest with a blob pointer cannot be derived from the content.
+Losing such an object is worse than an uneven share of small ones. A further attempt must first make that manifest restorable.
