@@ -418,11 +418,14 @@ The others:
 | The client's mock answers a subscription | As strict: it asks for the same listings that the fallback made |
 | The rolling upgrade | That from v0.6 is unchanged. `TestMapFormatRisesOnlyOnceEveryServerReadsIt` still has the refusal of a new format |
 | `testNewObjects`, the map that ends a conflict, the lists of `TestLaterMapMustHaveTheMirroredRevocations` | As strict, each with a further case |
-| Mutants | Seven no longer applied, and were updated. The 82 within 12 lines of a change up to ada45963 were run, and all were killed |
+| The S3 test of a repeated upload, after 5078d7f6 | It follows the design: an upload that restores a damaged object now stores all of its content |
+| The tests that set the sizes of all disks at once | The same assertions |
+| Five Python modules and the builds of two earlier commits in `test/knownbugs` | No remaining script uses them |
+| Mutants | Seven no longer applied, and were updated. Those within 12 lines of a change were run: 82 up to ada45963, and 47 from there to 3f6be533. All were killed |
 
 Two tests of `verify` [raced with the new scrubber](bugs/metadata-tests-race-with-scrubber.md). Two new tests were changed:
 
-- `TestRepeatedUploadStoresOnlyThePartsThatRestoreItsObject` failed by design if one lookup took 2 s, since the gateway then stores the parts. It now starts such an upload again. That was found by reading.
+- `TestRepeatedUploadIsStoredOnlyToRestoreItsObject` failed by design if one lookup took 2 s, since the gateway then stores the parts. It now starts such an upload again. That was found by reading.
 - `TestP5ChainWithoutAWritableLogDiskKeepsItsEpoch` let all disks recover at once. No failed write removes a member any more, so it now requires appends while one disk still fails.
 
 The reader wrote those two changes and the last two restorations, so they have had no second reader.
