@@ -421,7 +421,8 @@ The others:
 | The S3 test of a repeated upload, after 5078d7f6 | It follows the design: an upload that restores a damaged object now stores all of its content |
 | The tests that set the sizes of all disks at once | The same assertions |
 | Five Python modules and the builds of two earlier commits in `test/knownbugs` | No remaining script uses them |
-| Mutants | Seven no longer applied, and were updated. Those within 12 lines of a change were run: 82 up to ada45963, and 47 from there to 3f6be533. All were killed |
+| `TestSmallObjectsFollowTheWeights` | It left with the fix that it tested. names-8 is open again, with its unchanged script |
+| Mutants | Eight no longer applied, and were updated. Those within 12 lines of a change were run: 82 up to ada45963, and 47 from there to 3f6be533. All were killed |
 
 Two tests of `verify` [raced with the new scrubber](bugs/metadata-tests-race-with-scrubber.md). Two new tests were changed:
 

@@ -101,7 +101,7 @@ var _ = registerMutants([]mutant{
 		{"wire/protocol/mirror.go", " && r.EnableID == mirror.EnableID", ""},
 	}},
 	{"R23", "A chunk is deleted for a pack that another process has read", mirrorDeletionTest, []edit{
-		{"mirror/agent/packs.go", "err := s.verifyPack(ctx, storedPack{entry, layout.KindVerified})", "var err error"},
+		{"mirror/agent/packs.go", "err = s.verifyPack(ctx, storedPack{entry, layout.KindVerified})", "err = nil"},
 	}},
 	{"R23", "A chunk is deleted for a pack that has only its start", mirrorDeletionTest, []edit{
 		{"mirror/agent/packs.go", "if log.readBack.Contains(key.Range) {", "if slices.ContainsFunc(log.readBack, key.Range.Overlaps) {"},
