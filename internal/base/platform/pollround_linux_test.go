@@ -28,3 +28,25 @@ func TestWaitForPollYieldsToRunnableTasksEachTime(t *testing.T) {
 		t.Errorf("all tasks had run after %d of %d waits, expected most", completeRoundCount, roundCount)
 	}
 }
+
+func TestRepeatedWaitForPollStarvesNoOtherWaiter(t *testing.T) {
+	const waitCount, maxOtherCount = 100, 100_000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var isDone atomic.Bool
+	otherCounts := make(chan int)
+	go func() {
+		count := 0
+		for ; count < maxOtherCount && !isDone.Load(); count++ {
+			System{}.WaitForPoll()
+		}
+		otherCounts <- count
+	}()
+	for range waitCount {
+		System{}.WaitForPoll()
+		runtime.Gosched()
+	}
+	isDone.Store(true)
+	if actual := <-otherCounts; actual == maxOtherCount {
+		t.Errorf("another task waited %d times during %d waits, expected about as many", actual, waitCount)
+	}
+}
