@@ -15,7 +15,7 @@ Four open bugs had that cause: [salvage-1](bugs/salvage-1.md), [trial-10](bugs/t
 4. The names and keys that only the supplement of a partial pack has are retained before any lookup sees them. That ends an earlier waiver, and no later one covers them.
    A starting server builds those supplements before it serves.
 5. A batch that is intact in a supplement no longer counts as missing once its pack has a salvaged loss, since repair can achieve no more.
-6. A server that has the range in segments, with a declared gap that only the peers' pack has remains of, takes that pack. Its segments stay as unused files, and form its supplement.
+6. A server that has the range in segments, with a declared gap that only the peers' pack has remains of, takes that pack if its segments are intact. They stay as unused files, and form its supplement.
    Reclamation deletes none of them while the pack is damaged.
 
 No file format changes. Supplements take at most 128 MiB, less with little memory. Beyond that, their records are `unavailable`, no waiver is accepted for a partial pack, and step 6 is refused.

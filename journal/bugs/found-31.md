@@ -5,4 +5,5 @@
 - **Cause:** One side described the loss as a gap, and the other as a pack with a digest. Each also knew names that the other did not.
 - **Fix:** The server with the gap takes the pack, and its segments become a [supplement](../supplements.md). All servers then have the same rows and the same retained names.
 - **Test:** The above, which reads through two different tails.
-- **Cost:** That server stores the range twice. If its segments' index exceeds the supplement's memory, or the pack half of its free space, it must still be replaced.
+- **Cost:** That server stores the range twice.
+- **Remaining:** The waiver still does not complete if one of its segments there is [damaged](fix3-pack-over-gap-drops-indexed-records.md) or of log format 1, if their index exceeds the supplement's memory, or if the pack exceeds half of its free space.

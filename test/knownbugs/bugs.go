@@ -22,6 +22,7 @@ type bug struct {
 var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
+	{id: "found-31", script: "go_test_shows_open_bug", argument: "./test/rules TestServerWithAGapAndADamagedHeaderBesideAPartialPackCompletes", isDeterministic: true, isSlow: true},
 
 	// Verification and declared losses
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunkWhoseRecordIsLostIsListed", isDeterministic: true, isSlow: true},

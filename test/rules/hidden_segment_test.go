@@ -3,11 +3,14 @@
 package rules
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -228,6 +231,53 @@ func TestR14ServersWithSegmentsAndWithAPartialPackAgreeOnAWaiver(t *testing.T) {
 			s.waitForFinalSeals()
 			s.sendRead(loss.receipts[1]).expectError(protocol.DataLost)
 			s.expectAbsence("other", true)
+		}
+	})
+}
+
+// declareGapBesideADamagedHeader leaves a with a batch that only the index of its segment describes. A supplement would not.
+func (s *script) declareGapBesideADamagedHeader() mixedLoss {
+	loss := s.loseBatchInASegmentAndInPacks(func(m *machine, path string, _ int64) {
+		m.disks.Truncate(path, pack.BlockBytes)
+		m.deleteCatalog()
+	})
+	s.sleep(5 * time.Second)
+	s.killAll()
+	for _, m := range s.machines {
+		for _, path := range m.listLogFiles(loss.epoch, ".log") {
+			content := m.disks.Content(path)
+			if offset := bytes.Index(content, []byte(formatMarker(0))); offset >= 0 {
+				m.disks.Overwrite(path, int64(offset/pack.BlockBytes*pack.BlockBytes), make([]byte, 16))
+			}
+		}
+	}
+	s.startMembers(s.machines...)
+	s.verifyAndWaitForSalvage()
+	s.sendRead(loss.receipts[0]).expectData(loss.writes[0].payload)
+	s.changeMap(func(next *cluster.Map) {
+		for _, r := range s.a.getStatus().Missing[0].Ranges {
+			next.Chains[0].LostRanges = append(next.Chains[0].LostRanges, cluster.LostRange{Epoch: loss.epoch, Range: r})
+		}
+	})
+	s.sleep(observationDuration)
+	return loss
+}
+
+func TestP1PackOverAGapReplacesNoSegmentWithADamagedHeader(t *testing.T) {
+	t.Parallel()
+	runScriptWithSeeds(t, 0, 4, func(s *script) {
+		loss := s.declareGapBesideADamagedHeader()
+		s.sendRead(loss.receipts[0]).expectData(loss.writes[0].payload)
+	})
+}
+
+// The bug is found-31.
+func TestServerWithAGapAndADamagedHeaderBesideAPartialPackCompletes(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		s.declareGapBesideADamagedHeader()
+		if missing := s.a.getStatus().Missing; len(missing) > 0 {
+			s.reportOpenBug("a lacks %v, expected nothing", missing)
 		}
 	})
 }

@@ -66,6 +66,12 @@ func (s *Service) ReceivePackBesideSegments(id pack.ID, fetch packfile.Fetch) er
 	if headroomBytes, _ := s.config.Disks.MeasureLogSpace(); len(s.config.Disks.ListArchive(id.Length())) == 0 && id.Length() > headroomBytes/2 {
 		return disk.ErrNoSpace
 	}
+	// A rebuild of the catalog would prefer the file to the segments, so none is written for a replacement that is refused.
+	if _, isInstalled := s.config.Extents.FindPack(id); !isInstalled {
+		if err := s.checkSegmentsIntact(id); err != nil {
+			return err
+		}
+	}
 	return s.receivePack(id, fetch, true)
 }
 

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -170,7 +171,7 @@ func (s *Service) replaceWithPack(file segment.Segment, damaged rangeset.Set, ma
 		}
 	}
 	if len(overlap) > 0 {
-		if err := s.checkSupplementFits(replaced, overlap); err != nil {
+		if err := errors.Join(s.checkSupplementFits(replaced, overlap), s.checkSegmentsIntact(id)); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/extent"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/packfile"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -253,4 +254,28 @@ func (s *Service) checkSupplementFits(replaced []extent.Summarized, ranges range
 		return fmt.Errorf("%w for range %v, and the memory does not suffice to keep its segments beside the pack", packfile.ErrNoValidBlock, ranges[0])
 	}
 	return nil
+}
+
+// checkSegmentsIntact reads the extents in the range of the pack id, and fails unless a supplement would find each of their records.
+// It has only the batches' own metadata, whereas an extent also has an index, which describes a batch with a damaged header.
+func (s *Service) checkSegmentsIntact(id pack.ID) error {
+	mayHaveImitations := s.config.Extents.NewImitationFilter(id.Log).MayHaveImitations
+	for _, view := range slices.Collect(s.config.Extents.Iterate(id.Log, id.Range)) {
+		view.Requester.Class = diskqueue.Repair
+		if mayHaveImitations || view.Segment.IsPack() || !areBatchesIntact(view.Slice, view.Intersect(id.Range)) {
+			return fmt.Errorf("%w for a gap in %v, which cannot replace %s: that is damaged, or has an old format", packfile.ErrNoValidBlock, id, view.Segment.Path())
+		}
+	}
+	return nil
+}
+
+func areBatchesIntact(file segment.Slice, r rangeset.Range) bool {
+	scanner := segment.NewScanner(file)
+	defer scanner.Close()
+	for found := range scanner.ScanRange(r) {
+		if !found.IsIntact {
+			return false
+		}
+	}
+	return true
 }
