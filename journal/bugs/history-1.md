@@ -28,7 +28,7 @@ One whose test reaches four times the log's rate proposes the epoch without the 
 Equal links cannot pass, because the log already fills them. The heartbeat has one new optional field, the bytes that have arrived. A middle member of v0.6 omits it, and nothing is tested.
 
 **Not tested:** a log above 16 MiB/s, where the test would measure the processor, and a suspect whose own processor test shows starvation ([a saturated head is not slow](../slow-members.md)).
-The head paces its readers from the first second of lag, so reads remove nobody.
+The head paces its readers from the first second of lag, so reads remove nobody, except [on the slowest links](downloads-1.md).
 
 The slowest keyed append, on three shared cores:
 
