@@ -4,7 +4,7 @@
 Exits with 1 while the bug exists, 0 without it, and 2 if the setup failed.
 """
 import http.client, os, sys, threading, time
-from ledger_network import NetworkCluster, run_script
+from ledger_network import run_script
 
 READER_COUNT, MEGABITS, LOAD_FRACTION = 0 if "--control" in sys.argv else 8, 10, 0.6
 DURATION_SECONDS = 35
