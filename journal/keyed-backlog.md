@@ -116,4 +116,5 @@ Each rule hid the other's gain, which is probably why the age alone [was rejecte
 - A keyed or pinned write looks for the successor of a silent head after 1.3 s instead of 1 s, which is still before the epoch changes. If its chain's last receipt was slow, that can be up to 3 s later.
 - A head that fails silently during a cut of the client's own link is replaced for that client up to 7.5 s after the cut, if the servers have over 100 connections.
 - A server's kernel closes a connection of small writes after about 25 s without an acknowledgment. The client has replaced it after 12 s.
+- The pacer first [let reads starve the writes](bugs/reads-starve-the-write-pacer.md).
 - A plain append that waits in the window behind keyed ones leaves a silent head 0.3 s later.

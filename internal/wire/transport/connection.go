@@ -25,6 +25,8 @@ const (
 	// A turn with writes covers up to maxTurnWriteCount that are read within maxWriteTurnDuration.
 	maxTurnWriteCount    = 8
 	maxWriteTurnDuration = 100 * time.Millisecond
+	// unpacedWriteTurnRate such turns a second wait for no round, which other work than writes may have made long.
+	unpacedWriteTurnRate, unpacedWriteTurnBurst = 500, 100
 )
 
 // serverConn is an accepted connection. Its reader is its own task, or an event loop while that task waits.
@@ -229,7 +231,7 @@ func (c *serverConn) admitWrite(request *Request) (isAdmitted bool) {
 	}
 	if c.admittedWriteCount == 0 || request.arrivalTime.Sub(c.writeTurnTime).Abs() > maxWriteTurnDuration {
 		c.admittedWriteCount, c.writeTurnTime = maxTurnWriteCount, request.arrivalTime
-		if pacer := c.server.Admission.Writes; !pacer.TryAdmit(1) {
+		if pacer := c.server.Admission.Writes; !pacer.TryAdmit(1) && !c.server.unpacedWriteTurns.AllowN(request.arrivalTime, 1) {
 			if !pacer.Admit(request.Caller(), 1, c.observeWait) {
 				return false
 			}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"golang.org/x/time/rate"
+
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -54,8 +56,13 @@ func TestBusyServerDefersReadsAndListingsButNoWriteOrHeartbeat(t *testing.T) {
 func TestBusyServerDefersSmallWritesButNoHeartbeat(t *testing.T) {
 	const sizeBytes = 100
 	runtime := busyRuntime{idle: make(chan struct{})}
-	s := startContentServer(t, func(s *Server) { s.Admission.Writes = admission.NewReadPacer(runtime) })
-	peer, writer, blob := s.dial(t), s.dial(t), bytes.Repeat([]byte{7}, sizeBytes)
+	s := startContentServer(t, func(s *Server) {
+		s.Admission.Writes, s.unpacedWriteTurns = admission.NewReadPacer(runtime), rate.NewLimiter(0, 1)
+	})
+	peer, first, writer, blob := s.dial(t), s.dial(t), s.dial(t), bytes.Repeat([]byte{7}, sizeBytes)
+	// This turn is within the rate that needs no round.
+	first.Send(Frame{Type: protocol.TypeWrite, CallID: 1, Prefix: blob})
+	expectReplies(t, first, blob, 1)
 	writer.Send(Frame{Type: protocol.TypeWrite, CallID: 1, Prefix: blob})
 	header, body, err := writer.ReadFrame()
 	testutil.RequireNoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -58,6 +59,7 @@ type Server struct {
 	connectionCount        atomic.Int64
 	refusedConnectionCount atomic.Uint64
 	notices                noticePacer
+	unpacedWriteTurns      *rate.Limiter
 	burstBuffers           *semaphore.Weighted
 	poller                 platform.Poller
 	congestionStart        sync.Once
@@ -78,6 +80,7 @@ func NewServer(runtime platform.Runtime, logger *slog.Logger) *Server {
 	return &Server{
 		Admission: admission.NewController(runtime, 1), runtime: runtime, logger: logger, conns: map[*serverConn]struct{}{}, lastAcceptTime: runtime.Now(),
 		Congestion: newCongestionController(), closed: runtime.NewSignal(), burstBuffers: semaphore.NewWeighted(maxBurstBufferCount),
+		unpacedWriteTurns: rate.NewLimiter(unpacedWriteTurnRate, unpacedWriteTurnBurst),
 	}
 }
 
