@@ -85,3 +85,5 @@ At that moment all nine servers began to spend far more time in clearing new pag
 
 That explains one run, and not all. Five runs that freed touched memory just ahead of the servers also failed, at a load average of about 100. So did one on a disk, on saturated cores. In most runs the goodput was below the offered load before the pause.
 The scenario offers 90% of one measurement, and the goodput of an interval of 2 s varied by a factor of 2 to 5. [recovery-results.md](../recovery-results.md) has the last runs.
+
+[The pacer of writes](../keyed-backlog.md) does not close it: `cpu-2s` broke P5 in its one run on 6 shared cores. The theory of page allocation was not tested further.

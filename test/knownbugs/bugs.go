@@ -45,6 +45,7 @@ var openBugs = []bug{
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
+	{id: "backlog-1", unreproduced: "`taskset -c 0-3 chainstore scenario duplicates backlog` shows it on slow cores"},
 	{id: "seed-7", script: "simulation_hard_disk_backlog", isDeterministic: true},
 
 	// Clients and tools
