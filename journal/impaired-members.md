@@ -30,4 +30,4 @@ can do without it, and returns after its probation. The handover ignores its spa
 ## Limits
 
 - A member whose headroom is just above 32 MiB stays, and limits its chain to 16 MB/s.
-- A peer of v0.6 ignores the field. It follows the others' removal, but can admit the server again after each probation, up to once a minute. That was not run.
+- A peer of v0.6 ignores the field. It follows the others' removal, and [does not admit the server](bugs/fix3-storage-fault-beside-v06-churns-epochs.md).

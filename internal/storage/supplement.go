@@ -28,6 +28,15 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	return err
 }
 
+// Patch is restore.Service.Patch. One that cannot replace a pack leaves a segment, which lookups need in its supplement.
+func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position uint64, data []byte) error {
+	err := s.Service.Patch(log, batchRange, position, data)
+	if err != nil {
+		return errors.Join(err, s.UpdateSupplement(log, batchRange.Start, s.retainSupplementNames))
+	}
+	return nil
+}
+
 // CheckReadable is restore.Service.CheckReadable that also fails if another file may have unknown names of a partial pack at r.Start.
 func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
 	if err := s.UpdateSupplement(log, r.Start, s.retainSupplementNames); err != nil {

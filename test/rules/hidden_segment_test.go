@@ -281,3 +281,16 @@ func TestServerWithAGapAndADamagedHeaderBesideAPartialPackCompletes(t *testing.T
 		}
 	})
 }
+
+func TestRepeatedKeyOfARestoredBlobGetsItsReceipt(t *testing.T) {
+	t.Parallel()
+	runScriptWithSeeds(t, 0, 2, func(s *script) {
+		p := s.truncatePackEverywhere(false)
+		s.restoreSegmentsUnder(p)
+		s.declareCommonLosses(p.epoch, true)
+		s.waitForFinalSeals()
+		actual := s.sendWrite(p.keyed.asRetry()).expectReceipt()
+		expectEqual(s, "location", fmt.Sprint(actual.File, actual.Offset), fmt.Sprint(p.saved.File, p.saved.Offset))
+		s.expectRestoredRecords(p)
+	})
+}

@@ -229,3 +229,14 @@ func TestVerificationWaitsForItsPeersOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifyRemovesADamagedSurplusCopyOfAProjection(t *testing.T) {
+	t.Parallel()
+	runScriptWithSeeds(t, 0, 2, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.c)
+		s.sleep(time.Second)
+		s.c.writeBackup(logBackup{archiveDirectories[2] + "/projections/0000000001": []byte("damaged")})
+		expectEqual(s, "the first verification finds damage", s.c.verifyReplica().DamagedBytes > 0, true)
+		expectEqual(s, "damaged_bytes", s.c.verifyReplica().DamagedBytes, 0)
+	})
+}

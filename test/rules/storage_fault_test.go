@@ -3,6 +3,7 @@
 package rules
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"syscall"
@@ -129,5 +130,26 @@ func TestDrainedServerReplacesAMemberWithAStorageFaultOnce(t *testing.T) {
 
 		member.freeLogSpace()
 		s.waitForMembers(s.listOthers(drained)...)
+	})
+}
+
+// A server of v0.6 knows no storage fault, but admits none without a valid test write.
+func TestServerThatStaysOutForAStorageFaultReportsNoValidProbe(t *testing.T) {
+	t.Parallel()
+	runScriptWithSeeds(t, 0, 2, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		s.c.leaveLogSpace(4096)
+		s.waitForMembers(s.a, s.b)
+		var heartbeatCount, validCount int
+		s.c.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+			if frameType == protocol.TypeHeartbeat {
+				heartbeatCount++
+				validCount += bytes.Count(body, []byte(`"is_probe_valid":true`))
+			}
+			return true
+		}
+		s.sleep(10 * time.Second)
+		expectEqual(s, "c sends heartbeats", heartbeatCount > 0, true)
+		expectEqual(s, "heartbeats with a valid probe", validCount, 0)
 	})
 }

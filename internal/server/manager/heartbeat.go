@@ -84,6 +84,10 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	heartbeat.MapFormat = cluster.LatestFormat
 	heartbeat.IsSpaceLow = handover.IsSpaceLow(health.Disks)
 	heartbeat.StorageFault = m.Store.FindFault(&health, heartbeat.IsSpaceLow)
+	// v0.6 ignores StorageFault, and would end the probation of this server.
+	if heartbeat.StorageFault != "" && !heartbeat.IsServing && m.monitor.IsImpaired(m.Name) {
+		heartbeat.IsProbeValid = false
+	}
 	if health.IsExhausted {
 		heartbeat.Space = protocol.SpaceExhausted
 		heartbeat.HasForwardSpace = health.HasForwardSpace

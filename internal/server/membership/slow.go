@@ -177,7 +177,7 @@ func (m *Monitor) updateSlowTimers(name string) {
 func (m *Monitor) findSlowResource(name string) string {
 	o, isOutside := m.findObservation(name), !m.isMember(name)
 	switch {
-	case m.isImpaired(name), !o.slowDiskSince.IsZero() && (isOutside || m.MeasureSince(o.slowDiskSince) >= slowDiskTimeout):
+	case m.IsImpaired(name), !o.slowDiskSince.IsZero() && (isOutside || m.MeasureSince(o.slowDiskSince) >= slowDiskTimeout):
 		return "disk"
 	case o.cpu.isComplete && (isOutside && o.cpu.isSuspected() || o.cpu.isSlower && o.cpu.slowTime >= m.failureTimeout):
 		return "processor"
@@ -187,9 +187,9 @@ func (m *Monitor) findSlowResource(name string) string {
 	return ""
 }
 
-// isImpaired reports whether a server has a fault of its storage, and two usable servers have none.
+// IsImpaired reports whether a server has a fault of its storage, and two usable servers have none.
 // Those need not be members, since two servers with a fault would otherwise replace each other in turn.
-func (m *Monitor) isImpaired(name string) bool {
+func (m *Monitor) IsImpaired(name string) bool {
 	heartbeat := &m.findObservation(name).heartbeat
 	healthyCount := 0
 	for otherName, other := range m.observations {
@@ -209,7 +209,7 @@ func (m *Monitor) selectSlowMember(chain *cluster.Chain, usable []string) {
 	if index := slices.IndexFunc(usable, func(name string) bool { return m.isMember(name) && m.isSlow(name) }); index >= 0 {
 		m.slowMember, m.isSlowMemberOwn = usable[index], true
 		m.slowReason = fmt.Sprintf("the %s of %s is much slower than its peers'", m.findSlowResource(m.slowMember), m.slowMember)
-		if m.isImpaired(m.slowMember) {
+		if m.IsImpaired(m.slowMember) {
 			m.slowReason = m.slowMember + " " + m.findObservation(m.slowMember).heartbeat.StorageFault
 		}
 	}

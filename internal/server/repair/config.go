@@ -74,6 +74,7 @@ type LogReader interface {
 	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
 	ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buffer.Buffer, error)
 	ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error)
+	HasSupplementedBatch(log cluster.EpochID, batchRange rangeset.Range) bool
 	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
 }
 

@@ -108,6 +108,9 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 	if !request.IsForReceipt {
 		return r.fillForSeal(request.LogRange)
 	}
+	if r.Reader.HasSupplementedBatch(request.Log, request.Range) {
+		return nil
+	}
 	err = r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: true, isForReceipt: true})
 	if request.NeedsOnlyIndex && errors.Is(err, protocol.DataLost) && r.hasIndexedRecords(request.LogRange) {
 		return nil

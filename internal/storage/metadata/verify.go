@@ -48,7 +48,8 @@ func (f *Files) CheckRevocationList(name string) CopyState {
 func (f *Files) checkCopies(name string) (state CopyState) {
 	wasPending := f.pendingWrites.contains(name)
 	disks := f.disks.ListUsable()
-	presentCount := 0
+	presentCount, validCount := 0, 0
+	var damaged []*disk.Disk
 	for _, d := range disks {
 		fileState := d.CheckMetadataFile(name)
 		state.HasValidCopy = state.HasValidCopy || fileState == disk.MetadataValid
@@ -56,6 +57,17 @@ func (f *Files) checkCopies(name string) (state CopyState) {
 		if fileState != disk.MetadataAbsent {
 			presentCount++
 		}
+		switch fileState {
+		case disk.MetadataValid:
+			validCount++
+		case disk.MetadataDamaged:
+			damaged = append(damaged, d)
+		default:
+		}
+	}
+	// A rewrite reaches only targetCopyCount disks, so it may leave a surplus copy damaged. The next check repeats a failed removal.
+	if validCount >= targetCopyCount && len(damaged) > 0 {
+		f.disks.RunOnDisks(damaged, func(d *disk.Disk) error { return d.FileSystem.Remove(filepath.Join(d.Path, name)) })
 	}
 	state.HasMissingCopy = presentCount < min(targetCopyCount, len(disks)) && !wasPending && !f.pendingWrites.contains(name)
 	return state

@@ -279,3 +279,16 @@ func areBatchesIntact(file segment.Slice, r rangeset.Range) bool {
 	}
 	return true
 }
+
+// HasSupplementedBatch reads back the batch at batchRange, and reports whether a file of a supplement has it intact.
+func (s *Service) HasSupplementedBatch(log cluster.EpochID, batchRange rangeset.Range) bool {
+	if batchRange.IsEmpty() || !s.ListSupplementedBatches(log, rangeset.Set{batchRange}).Contains(batchRange) {
+		return false
+	}
+	view, _ := s.config.Extents.Find(log, batchRange.Start) // Without an extent the view is empty.
+	files, _ := s.ListCandidateSegments(log, batchRange)    // One copy is enough.
+	return view.IsPack && slices.ContainsFunc(files, func(file segment.Segment) bool {
+		return isSupplementSource(view, file) && file.Start <= batchRange.Start &&
+			areBatchesIntact(segment.Slice{Range: batchRange, Segment: file, IsReadable: true}, batchRange)
+	})
+}
