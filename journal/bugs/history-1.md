@@ -45,3 +45,8 @@ and `TestBandwidthIsTestedOnlyWhileASlowFirstLinkDelaysReceipts`.
 
 **Cost.** On equal links the failed tests took 2% of the time above. Their interval doubles from 2 s to a minute.
 A head whose link is slow only from its clients delays no batch, so it is not found.
+
+## Still open
+
+A later tester, a model, gave a head 16 Mbit/s and a steady load of twice that. It stayed for 47 to 75 s, appends took 27 to 41 s, and in one run 33 of 160 failed. With blobs of 256 KiB it left after 8 s, and was the head again 4 s later.
+By reading, the link lags only while the oldest *batch* has waited 1 s, and the time in the head's queue does not count. No further fix was tried. The script is `history_steady_load_keeps_slow_head`.

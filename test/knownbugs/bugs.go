@@ -36,6 +36,7 @@ var openBugs = []bug{
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "seal-2", script: "seal_long_round_trips_delay_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "downloads-1", script: "downloads_remove_head_on_slow_links", isSlow: true, needs: "nft tc"},
+	{id: "history-1", script: "history_steady_load_keeps_slow_head", isSlow: true, needs: "nft tc"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
