@@ -51,8 +51,9 @@ func (p *connectionPool) reviewConnection(probe pooledCall, state *resumption, n
 	if !isLinkProven && (isAcknowledged || state.isLimited) {
 		state.cutTime = now
 		stall = min(stall, p.budget.measureSilence(now))
-	} else {
-		stall = min(stall, now.Sub(state.cutTime).Abs())
+	} else if sinceCut := now.Sub(state.cutTime).Abs(); isAcknowledged || stall < maxSilence || sinceCut < maxRetransmissionDelay {
+		// A long silence counts again once a retransmission over a working link has gone unacknowledged.
+		stall = min(stall, sinceCut)
 	}
 	// A new connection would wait for the same process, or for the client's own link.
 	timeout := disconnectTimeout

@@ -188,3 +188,19 @@ func TestCutDoesNotCountAsTheSilenceOfASlowHead(t *testing.T) {
 		t.Errorf("polls may dial at %v, expected at least %v after %v", c.pool.findPollDialTime(), maxRetransmissionDelay, cutEnd)
 	}
 }
+
+func TestLateResponseDoesNotRestartTheTimeoutOfALostConnection(t *testing.T) {
+	t.Parallel()
+	c := newCutConnection(t)
+	c.clockOffset.Store(int64(2 * maxSilence))
+	cutEnd := c.Now()
+	c.pool.budget.recordResult(nil, cutEnd.Add(-disconnectTimeout))
+	c.pool.reviewConnection(c.probe, &c.state, cutEnd)
+	for _, delay := range []time.Duration{maxRetransmissionDelay - time.Millisecond, maxRetransmissionDelay} {
+		c.pool.budget.recordResult(nil, cutEnd.Add(delay))
+		c.pool.reviewConnection(c.probe, &c.state, cutEnd.Add(delay))
+		if actual, expected := c.probe.IsDone(), delay == maxRetransmissionDelay; actual != expected {
+			t.Errorf("%v after the cut: is_closed = %t, expected %t", delay, actual, expected)
+		}
+	}
+}
